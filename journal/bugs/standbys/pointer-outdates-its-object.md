@@ -41,3 +41,5 @@ To take every unmarked pointer for an inferred one would undo writes that anothe
 the object was verified before the pointer, or the uncommitted copy was never read. The seed passed with the fix, on the build where it failed. It was not tried on real hosts.
 
 **Since 0.5.0** a survey [no longer shows such a copy](../recovery/uncopied-arrival-is-lost.md), and the rule stays for pointers that are already stored. The test makes one by taking the `unconfirmed` mark out of the survey's answers, as 0.4.1 took no notice of it.
+
+**Since 0.5.1** a kept copy [stands for a return that it missed](../recovery/keep-older-loses-returners.md), so no pointer needs to be told from one.

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class VerificationTest {
   private static final int HERE = 1;
   private static final int SECOND = 2;
-  private static final long RETURNS_BELOW = 100;
 
   @Test
   void pointersThatLeadToItDoNotOutdateIt() {
@@ -33,17 +32,16 @@ class VerificationTest {
   }
 
   @Test
-  void aCopyThatWasKeptAsOlderMayHaveMissedItsReturn() {
-    assertThat(generation(LATEST_CHANGES, unmarked(HERE, 10))).isEqualTo(8);
-    assertThat(generation(LATEST_CHANGES, inferred(HERE, 10), unmarked(HERE, 10))).isEqualTo(8);
-    assertThat(generation(LATEST_CHANGES, unmarked(HERE, 10).setInferredAt(7))).isEqualTo(8);
-    assertThat(generation(LATEST_CHANGES, unmarked(HERE, RETURNS_BELOW - 1))).isEqualTo(8);
+  void aCopyThatWasKeptAsOlderStandsForTheReturnThatItMissed() {
+    assertThat(generation(LATEST_CHANGES, unmarked(HERE, 9))).isEqualTo(9);
+    assertThat(generation(LATEST_CHANGES, unmarked(HERE, 11), unmarked(SECOND, 10))).isEqualTo(11);
   }
 
   @Test
-  void butNotAtAGenerationThatNoReturnCanHaveHad() {
-    assertThat(generation(LATEST_CHANGES, unmarked(HERE, 9))).isEqualTo(9);
-    assertThat(generation(LATEST_CHANGES, unmarked(HERE, RETURNS_BELOW))).isEqualTo(RETURNS_BELOW);
+  void aCopyThatWasKeptAsOlderIsOutdatedByACarriedStateOrATrailThatLeadsAway() {
+    assertThat(generation(LATEST_CHANGES, unmarked(HERE, 10).setCarrying(Head.Kind.HELD)))
+        .isEqualTo(8);
+    assertThat(generation(LATEST_CHANGES, unmarked(HERE, 10), unmarked(4, 12))).isEqualTo(8);
   }
 
   @Test
@@ -116,8 +114,7 @@ class VerificationTest {
       ClusterAnswer answer = ClusterAnswer.newBuilder().setHead(head).build();
       others.add(new Survey.Sighting(SECOND + others.size(), answer, null));
     }
-    return Verification.asPointedTo(
-            HERE, loss, RETURNS_BELOW, candidate, new Survey.Sightings(others))
+    return Verification.asPointedTo(HERE, loss, candidate, new Survey.Sightings(others))
         .getGeneration();
   }
 }

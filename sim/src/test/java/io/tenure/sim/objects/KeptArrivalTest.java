@@ -1,13 +1,13 @@
 package io.tenure.sim.objects;
 
-import io.tenure.client.Holding;
-import com.google.protobuf.ByteString;
 import static io.tenure.core.controller.RecoveryOption.SWITCHED_OFF;
 import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
+import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.wire.ClusterRequest;
@@ -32,7 +32,7 @@ class KeptArrivalTest {
 
   @Test
   void aCarriedStateTakesAPostWithNoClaim() {
-    rebuildWhileTheyTravel();
+    rebuildWhileTheyTravel().heal();
     stage.run(Forgetting.OWNERS_STOP_SECONDS);
 
     for (String id : ids) {
@@ -75,7 +75,7 @@ class KeptArrivalTest {
   }
 
   @Test
-  void norACopyThatMissedItsObjectsLeavingAndReturn() {
+  void aCopyThatMissedItsObjectsLeavingAndReturnIsKeptAsTheNewestLeft() {
     ids.forEach(id -> stage.put("a", "inventory", id, "stick"));
     Machine<Node> away = survivor();
     stage.run(2);
@@ -93,7 +93,8 @@ class KeptArrivalTest {
         });
 
     stage.run(Forgetting.OWNERS_STOP_SECONDS);
-    assertThat(ids).map(id -> stage.shown("b", "inventory", id)).containsOnly("LOST");
+    assertThat(ids).map(id -> stage.shown("b", "inventory", id)).containsOnly("stick");
+    assertThat(ids).map(id -> stage.shown("a", "inventory", id)).containsOnly("OWNED");
   }
 
   @Test
@@ -161,13 +162,16 @@ class KeptArrivalTest {
         .backup();
   }
 
-  private void rebuildWhileTheyTravel() {
+  /** Gives what keeps their moves from being ended by anything but a claim. */
+  private SimNetwork.Fault rebuildWhileTheyTravel() {
+    SimNetwork.Fault uncollected = stage.drop(ClusterRequest.KindCase.COLLECT_FROM, (_, _) -> true);
     ids.forEach(id -> stage.put("b", "inventory", id, "sword"));
     SimNetwork.Fault unheard =
         stage.world.network().cutOneWay(stage.group.hosts("b"), stage.group.hosts("a"));
     ids.forEach(id -> stage.client("a").activate("inventory", id, Claim.FAIL));
     stage.run(2);
     rebuildAndKeepOlder(survivor(), unheard::heal);
+    return uncollected;
   }
 
   private void rebuildAndKeepOlder(Machine<Node> survivor, Runnable heal) {
