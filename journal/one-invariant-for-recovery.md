@@ -61,6 +61,6 @@ An id that an older release already holds twice is found by `tenure object rival
 ## Costs
 
 - Beside a stranded cluster, a class waits after a put-back, after a rebuild under an older release, and after two overlapping rebuilds. So does a shard that was gathered with gaps. `status` names the cluster, and the ways out are its return or its abandonment.
-- A fenced list is handed over with two surveys for each record, and waits for any other dark cluster, unless that was stranded earlier.
+- A fenced list is handed over with two surveys for each record, and waits for any joined cluster that is dark. It waits for another stranded one only if a rebuild came between their retirements, or either has had one, and then only if that ended later. The prototype always went by that order, and so two that were retired together each waited for the other, as a model tester found. That refinement is from reasoning, and is not in the model.
 - While one is unfinished, no deleted minted id of its class is forgotten.
 - One small write for each shard when a seat ends. Nothing on the request path.

@@ -1,16 +1,15 @@
 package io.tenure.sim.objects;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
-import io.tenure.sim.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Cluster a is put back long after d was abandoned, and no other cluster can show that. */
 class PutBackUnservedTest {

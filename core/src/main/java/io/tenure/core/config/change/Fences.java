@@ -5,6 +5,9 @@ import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Rebuild;
 import io.tenure.core.wire.Seat;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 
 /**
  * A superseded list is <b>fenced</b> if a rebuilt cluster's record may have been kept without word
@@ -13,6 +16,9 @@ import io.tenure.core.wire.Seat;
  * journal/one-invariant-for-recovery.md.
  */
 public final class Fences {
+  /** Some superseded lists of a chain. */
+  public record Awaited(ListChain chain, List<KeeperList> lists) {}
+
   private Fences() {}
 
   public static boolean isFenced(
@@ -29,13 +35,59 @@ public final class Fences {
     if (configuration.getRebuildsCount() == 0 || list.getMembersCount() > 1) {
       return false;
     }
+    long leftIn = leftIn(configuration, list);
+    return leftIn != 0 && leftIn < configuration.getRebuildsList().getLast().getVersion();
+  }
+
+  /**
+   * Whether one fenced seat's verdict may do without another that is stranded. If both could have
+   * the object, just one of them may, or both verdicts could commit.
+   */
+  public static boolean mayGoFirst(
+      ConfigurationOrBuilder configuration, Awaited own, Awaited other) {
+    var byEnd = Comparator.comparingLong(Seat::getRemovedVersion).thenComparingInt(Seat::getId);
+    return !mayShareAnObject(configuration, List.of(own, other))
+        || byEnd.compare(subject(configuration, other.chain()), subject(configuration, own.chain()))
+            < 0;
+  }
+
+  /**
+   * A second object comes of a rebuild that did without one holder, and can have reached the other
+   * only if that had yet to leave. Or one of them has itself forgotten sending it.
+   */
+  private static boolean mayShareAnObject(
+      ConfigurationOrBuilder configuration, List<Awaited> both) {
+    var left = new LongSummaryStatistics();
+    for (Awaited each : both) {
+      for (KeeperList list : each.lists()) {
+        if (!mayBeExcused(configuration, list)
+            || !Rebuilds.since(configuration, each.chain(), list).isEmpty()) {
+          return true;
+        }
+        left.accept(leftIn(configuration, list));
+      }
+    }
+    return both.stream().anyMatch(each -> each.lists().isEmpty())
+        || configuration.getRebuildsList().stream()
+            .anyMatch(
+                rebuild ->
+                    olderHeirsMayHaveRead(rebuild, left.getMin())
+                        || (left.getMin() < rebuild.getVersion()
+                            && rebuild.getVersion() <= left.getMax()));
+  }
+
+  /** The version in which the holder's cluster left the group; zero if it has not. */
+  private static long leftIn(ConfigurationOrBuilder configuration, KeeperList list) {
     Seat last = Seats.byId(configuration, list.getMembers(0));
     while (last.getRemovedVersion() != 0
         && Seats.byId(configuration, last.getHeir()).getClusterId() == last.getClusterId()) {
       last = Seats.byId(configuration, last.getHeir());
     }
-    return last.getRemovedVersion() != 0
-        && last.getRemovedVersion() < configuration.getRebuildsList().getLast().getVersion();
+    return last.getRemovedVersion();
+  }
+
+  private static Seat subject(ConfigurationOrBuilder configuration, ListChain chain) {
+    return Seats.byId(configuration, chain.getSubject());
   }
 
   /**
@@ -44,7 +96,7 @@ public final class Fences {
    */
   private static boolean mayHaveBeenIgnored(
       ConfigurationOrBuilder configuration, ListChain chain, KeeperList list) {
-    Seat seat = Seats.byId(configuration, chain.getSubject());
+    Seat seat = subject(configuration, chain);
     long supersededIn = Seats.byId(configuration, list.getMembers(0)).getRemovedVersion();
     return supersededIn != 0
         && configuration.getRebuildsList().stream()
