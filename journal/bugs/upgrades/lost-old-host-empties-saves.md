@@ -17,7 +17,7 @@ The roster alone is not enough. A client can have its new lease from one host wh
 | Compare the client's position with the primary's | The host that passes the call on overwrites that with its own |
 | Catch up for every call of an old host | Owners' plain saves would then stop with the controller's leader. A write that has a state cannot have lost a patch |
 
-**Other roads.** By reading, requests between clusters keep the fields that a host does not know, and 0.4.1 refuses an imported envelope or an HTTP body that has any. An update or a question for due objects is no call to it at all.
+**Other roads.** A tester found [its looks](old-host-looks.md) and [its proposals](old-host-reopens-closed-class.md). By reading, requests that it passes on between clusters keep the fields that a host does not know, and 0.4.1 refuses an imported envelope or an HTTP body that has any. An update or a question for due objects is no call to it at all.
 
 **Cost.** Two look-ups in the roster for a call that is passed on. While a host of 0.4.1 is on the roster, the claims, mints and atomic writes that it passes on wait for an entry in the controller's log. Each loop asks for at most 50 of those a second.
 

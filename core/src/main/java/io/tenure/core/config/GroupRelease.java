@@ -43,12 +43,15 @@ final class GroupRelease {
    * is removed, or of a cluster that nothing needs, may be older than the group.
    */
   void requireAbleToPropose(Peer from, VoteCommand command) {
-    Release stated = command.getRelease() == 0 ? Release.V0_5 : new Release(command.getRelease());
-    if (!stated.atLeast(least())) {
+    requireReached(least(), command.getRelease(), from);
+  }
+
+  static void requireReached(Release group, int stated, Object host) {
+    if (!Release.stated(stated).atLeast(group)) {
       throw new Refusal(
-          ErrorCode.INVALID,
+          ErrorCode.UNAVAILABLE,
           "the group has moved on to release %s, and %s has not; ask a host of a joined cluster"
-              .formatted(least(), from));
+              .formatted(group, host));
     }
   }
 

@@ -83,6 +83,11 @@ public final class GroupView {
     return release.atLeast(least);
   }
 
+  /** Refuses a request of a host that is older than the group, and would misread its answer. */
+  public void requireReached(int statedRelease) {
+    GroupRelease.requireReached(release, statedRelease, "the host that was asked");
+  }
+
   /**
    * Whether a superseded list is known to be finished: drained by its holder or by all of its
    * standbys, or for the directory by a majority, or covered by a fact about a later list.

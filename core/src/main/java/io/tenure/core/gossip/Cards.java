@@ -40,9 +40,16 @@ public final class Cards {
     return cards.values();
   }
 
-  /** The release that all of a cluster's hosts have reached; the oldest if it has no card. */
+  /**
+   * The release that all of a cluster's hosts have reached; the oldest if it has no card. It never
+   * falls. If older disks are put back, the cluster is {@linkplain #whyRefused refused} instead.
+   */
   public Release release(long id) {
-    return new Release(cards.getOrDefault(id, ClusterCard.getDefaultInstance()).getRelease());
+    return new Release(reached(cards.getOrDefault(id, ClusterCard.getDefaultInstance())));
+  }
+
+  private static int reached(ClusterCard card) {
+    return Math.max(card.getRelease(), card.getReached());
   }
 
   /** The earliest of these clusters' releases; the oldest of all if there are none. */
@@ -56,9 +63,18 @@ public final class Cards {
    */
   public @Nullable String whyRefused(long id) {
     ClusterCard card = cards.get(id);
-    return card != null && own.refuses(new Release(card.getRelease()))
-        ? own.refusalOf("hosts of cluster " + card.getName())
-        : null;
+    if (card == null) {
+      return null;
+    }
+    var runs = new Release(card.getRelease());
+    if (own.refuses(runs)) {
+      return own.refusalOf("hosts of cluster " + card.getName());
+    }
+    return runs.atLeast(release(id))
+        ? null
+        : ("cluster %1$s has gone back to release %2$s, and had moved on to %3$s for good. Start"
+                + " all its hosts with %3$s or later, and declare those lost that are gone")
+            .formatted(card.getName(), runs, release(id));
   }
 
   /** Shares nothing that changes. */
@@ -100,7 +116,8 @@ public final class Cards {
     if (foreign(card) || card.equals(known) || (known != null && LATER.compare(card, known) < 0)) {
       return false;
     }
-    cards.put(card.getId(), card);
+    boolean fell = known != null && reached(known) > reached(card);
+    cards.put(card.getId(), fell ? card.toBuilder().setReached(reached(known)).build() : card);
     hash = null;
     if (cards.size() > MAX_CARDS) {
       cards.values().stream()

@@ -28,6 +28,11 @@ public record Release(int number) implements Comparable<Release> {
     return new Release(number);
   }
 
+  /** That of a request's sender, or the latest that it can be: before 0.5.1 none states it. */
+  public static Release stated(int number) {
+    return number == 0 ? V0_5 : new Release(number);
+  }
+
   /** Whether a host of this release does no work beside a host of that one. */
   public boolean refuses(Release other) {
     return compareTo(OLDEST_PEER) > 0 && !other.atLeast(OLDEST_PEER);

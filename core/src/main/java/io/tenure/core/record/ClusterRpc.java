@@ -51,6 +51,7 @@ public final class ClusterRpc {
   private final Shortcuts shortcuts;
   private final AllowedContacts allowedContacts;
   private final Address self;
+  private final Release release;
   private final Map<ClusterRequest.KindCase, Handler> handlers =
       new EnumMap<>(ClusterRequest.KindCase.class);
   private final Map<ClusterRequest.KindCase, Handler> parcelHandlers =
@@ -88,11 +89,13 @@ public final class ClusterRpc {
             scheduler, messenger, configView, servedShards::isSetAside, allowedContacts::avoid);
     shortcuts = new Shortcuts(scheduler);
     self = ports.self().address();
+    release = ports.release();
 
     messenger.serve(
         ClusterRequest.class,
         Messenger.Scope.GROUP,
         (from, request) -> {
+          configView.group().requireReached(request.getRelease());
           Async<ClusterAnswer> answer = gate.admit(request, () -> receive(request));
           if (!request.getForwarded()) {
             answer.always(() -> contactWatch.answered(from));
@@ -191,6 +194,7 @@ public final class ClusterRpc {
     return draft
         .setToSeat(seatId)
         .setVersion(configView.version())
+        .setRelease(release.number())
         .setTimeoutMs((int) (WORK_MS + 2 * roundTripMs) + waitMs)
         .build();
   }

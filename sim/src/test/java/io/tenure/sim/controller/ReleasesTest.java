@@ -3,10 +3,14 @@ package io.tenure.sim.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.client.Claim;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Release;
+import io.tenure.protocol.Requests;
+import io.tenure.protocol.wire.ErrorCode;
+import io.tenure.protocol.wire.Request;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
@@ -106,6 +110,37 @@ class ReleasesTest {
     assertThat(
             world.await(group.inject(group.host("spare/h1"), change)).configuration().getVersion())
         .isEqualTo(2);
+  }
+
+  @Test
+  void aClusterThatIsPutBackToAnOlderReleaseIsLeftOutUntilItIsUpgraded() {
+    found("c/h1", "c/h2", "c/h3", "c/h4");
+    group.skipComparingMaps();
+    List<Machine<Node>> hosts = group.hosts("c");
+    var images = hosts.stream().map(host -> host.disk().snapshot()).toList();
+    restartOn(Release.CURRENT, hosts);
+    assertThat(groupRuns("a")).isTrue();
+
+    hosts.forEach(Machine::powerOff);
+    hosts.forEach(host -> host.disk().restore(images.get(hosts.indexOf(host))));
+    restartOn(Release.V0_4_1, hosts);
+    restartOn(Release.CURRENT, group.hosts("a"));
+
+    assertThat(groupRuns("a")).isTrue();
+    assertThat(notesOnC()).anyMatch(note -> note.contains("has gone back to release 0.4.1"));
+    restartOn(Release.CURRENT, hosts);
+    assertThat(notesOnC()).noneMatch(note -> note.contains("has gone back"));
+  }
+
+  private void restartOn(Release release, List<Machine<Node>> hosts) {
+    hosts.forEach(Machine::kill);
+    hosts.forEach(host -> host.install(release));
+    hosts.forEach(Machine::start);
+    world.runFor(Duration.ofSeconds(30));
+  }
+
+  private List<String> notesOnC() {
+    return world.await(group.node("a").group().operator().status()).clusters().get(2).notes();
   }
 
   @Test

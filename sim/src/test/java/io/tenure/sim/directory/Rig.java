@@ -113,7 +113,11 @@ final class Rig {
         () ->
             host.get()
                 .messenger()
-                .call(keeper, request, ClusterAnswer.class, Duration.ofSeconds(5).toNanos())
+                .call(
+                    keeper,
+                    request.toBuilder().setRelease(host.release().number()).build(),
+                    ClusterAnswer.class,
+                    Duration.ofSeconds(5).toNanos())
                 .forwardTo(answer));
     return world.await(answer);
   }

@@ -7,8 +7,10 @@ import com.google.protobuf.ByteString;
 import io.tenure.core.Node;
 import io.tenure.core.port.Release;
 import io.tenure.core.port.Side;
+import io.tenure.core.wire.ClusterAnswer;
 import io.tenure.core.wire.ControlSubmit;
 import io.tenure.core.wire.ForwardedCall;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Contents;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
@@ -65,6 +67,18 @@ class ForwardersTest {
   }
 
   @Test
+  void aRemovedHostLooksAtNothingOnceTheGroupHasMovedOn() {
+    var look = Request.newBuilder().setLook(Requests.name(RACK, hold.getId()));
+    assertThat(throughOldHost(look).hasContents()).isTrue();
+    removeOldHost();
+    stage.world.runUntil(
+        () -> stage.group.at(primary.address()).get().group().view().runs(Release.CURRENT));
+    stage.run(1);
+
+    assertThat(throughOldHost(look).getFailure().getMessage()).contains("has moved on");
+  }
+
+  @Test
   void aPrimaryThatHasYetToHearOfTheRemovalSavesNothing() {
     var lag =
         stage
@@ -113,7 +127,7 @@ class ForwardersTest {
         .drop(
             flight ->
                 flight.to().equals(old)
-                    && !(flight.body() instanceof Failure || flight.body() instanceof Response));
+                    && !(flight.body() instanceof Failure || flight.body() instanceof Response || flight.body() instanceof ClusterAnswer));
     stage.await(leader().get().controller().remove(List.of("h7")));
   }
 

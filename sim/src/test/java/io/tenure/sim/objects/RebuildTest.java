@@ -14,6 +14,7 @@ import io.tenure.core.catalog.Pages;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.shard.Outage;
@@ -586,6 +587,7 @@ class RebuildTest {
             .setToSeat(1)
             .setSubject(3)
             .setVersion(1)
+            .setRelease(Release.CURRENT.number())
             .setTimeoutMs(1_000)
             .setCheckOpen(Empty.getDefaultInstance());
     var answer =
@@ -848,6 +850,7 @@ class RebuildTest {
             .setToSeat(3)
             .setSubject(1)
             .setVersion(2)
+            .setRelease(Release.CURRENT.number())
             .setTimeoutMs(1_000)
             .setAdopt(Bequest.getDefaultInstance());
     long patience = Duration.ofSeconds(2).toNanos();

@@ -11,6 +11,7 @@ import io.tenure.core.Node;
 import io.tenure.core.config.ChangeOutcome;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.Key;
 import io.tenure.core.record.ServedShard;
@@ -176,6 +177,7 @@ class RuinedRecordTest {
         ClusterRpc.request(ShardId.DIRECTORY, 0, "1/new")
             .setToSeat(2)
             .setList(1)
+            .setRelease(Release.CURRENT.number())
             .setTimeoutMs(1_000)
             .setDirectory(
                 DirectoryCall.newBuilder().setStep(DirectoryCall.Step.LOOK).setOldestList(0))
