@@ -116,8 +116,10 @@ public final class Cards {
     if (foreign(card) || card.equals(known) || (known != null && LATER.compare(card, known) < 0)) {
       return false;
     }
-    boolean fell = known != null && reached(known) > reached(card);
-    cards.put(card.getId(), fell ? card.toBuilder().setReached(reached(known)).build() : card);
+    int reached = release(card.getId()).number();
+    cards.put(
+        card.getId(),
+        reached > reached(card) ? card.toBuilder().setReached(reached).build() : card);
     hash = null;
     if (cards.size() > MAX_CARDS) {
       cards.values().stream()

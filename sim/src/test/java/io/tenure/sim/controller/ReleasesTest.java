@@ -3,14 +3,10 @@ package io.tenure.sim.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tenure.client.Claim;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Release;
-import io.tenure.protocol.Requests;
-import io.tenure.protocol.wire.ErrorCode;
-import io.tenure.protocol.wire.Request;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;

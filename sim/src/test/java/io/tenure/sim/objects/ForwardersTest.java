@@ -127,7 +127,9 @@ class ForwardersTest {
         .drop(
             flight ->
                 flight.to().equals(old)
-                    && !(flight.body() instanceof Failure || flight.body() instanceof Response || flight.body() instanceof ClusterAnswer));
+                    && !(flight.body() instanceof Failure
+                        || flight.body() instanceof Response
+                        || flight.body() instanceof ClusterAnswer));
     stage.await(leader().get().controller().remove(List.of("h7")));
   }
 
