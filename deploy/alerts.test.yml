@@ -30,6 +30,7 @@ tests:
       - { series: 'tenure_calls_total{cluster="eu",host="h1"}', values: 0+1000x40 }
       - { series: 'tenure_calls_failed_total{cluster="eu",host="h1"}', values: 0+50x40 }
       - { series: 'tenure_events_total{cluster="eu",host="h1",event="store_record_damaged"}', values: _x35 1x4 }
+      - { series: 'tenure_events_total{cluster="us",host="h2",event="rebuild_record_set_aside"}', values: _x20 1x19 }
       - { series: 'tenure_events_total{cluster="us",host="h1",event="due_objects_late"}', values: _x30 1x4 2x4 }
       - { series: 'tenure_background_held_back{cluster="us",host="h1",work="refill"}', values: 1x40 }
       - { series: 'tenure_background_held_back{cluster="eu",host="h1",work="handover"}', values: 0x38 1x1 }
@@ -60,6 +61,7 @@ tests:
           - { labels: '{alertname="TenureMemoryFull",cluster="us"}', value: 1 }
           - { labels: '{alertname="TenureNoLeader",cluster="eu"}', value: 1 }
           - { labels: '{alertname="TenureRepairStalled",cluster="us"}', value: 1 }
+          - { labels: '{alertname="TenureStateSetAside",cluster="us"}', value: 1 }
 
   - name: a cluster that waits after a reboot raises the alert that names the command, and no vaguer one
     interval: 15s

@@ -47,6 +47,17 @@ groups:
           summary: "{{ $labels.cluster }} has no controller leader that can be scraped"
           action: Restart a majority of its voters. If they are gone, see `tenure cluster recover`.
 
+      - alert: TenureStateSetAside
+        expr: >
+          sum by (cluster) (
+          increase(tenure_events_total{event="rebuild_record_set_aside"}[1d]) > 0
+          or (tenure_events_total{event="rebuild_record_set_aside"}
+          unless tenure_events_total offset 1d))
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cluster }} has set aside states that may have acknowledged writes"
+          action: Their objects went on from other states after a rebuild. The hosts' logs name them, and `tenure object rivals CLASS --state --json` exports them.
+
       - alert: TenureClusterWaitsAfterReboot
         expr: max by (cluster) (tenure_disks_in_doubt) == 1
         for: 15s

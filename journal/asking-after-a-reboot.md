@@ -23,7 +23,7 @@ Witnesses stay. They overrule a wrong `--current` if they have heard of later wo
 ## What it costs
 
 - A region that has lost power stays closed until a person answers a page. Its `survive: rack` objects are refused meanwhile, and if most regions wait, the rest lose their standing.
-- A cluster of one host waits after each reboot.
+- A cluster of one or two hosts waits after each reboot. Seed 94 showed that for two. Believing the host that ran on would be unsafe: each of the two could be voting with a clone of the other.
 - Waiting clusters became routine, so three bugs that took one had to go first: [it could be added](bugs/rollbacks/waiting-cluster-is-added.md), [it counted as live](bugs/rollbacks/waiting-cluster-counts-as-live.md), and [it could not be put back beside a dead cluster](bugs/rollbacks/put-back-waits-for-the-dead.md).
 
 The setting is each voter's own, and states that voter's evidence. So the new default holds once most voters are upgraded. We left it so, because 0.4.1's voters state nothing, and a leader that overruled them would ask for an operator after a mere restart of the processes.

@@ -21,7 +21,9 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A second backup into one folder destroyed a first that had exited 0](backups/backup-twice-at-once.md)
 - [A backup exited 0 and could not be restored, beside a cluster's namesake](backups/backup-with-namesake.md)
 - [One busy trader failed a whole export](backups/busy-trader-fails-export.md)
+- [A restore's dry run and an import overlooked due times](backups/comparisons-overlook-due-times.md)
 - [Four faults of the deleted names that exports carry](backups/deleted-names-in-imports.md)
+- [A restore passed its dry run, and then hung or left the group closed](backups/due-time-strands-mixed-restore.md)
 - [An export at an older spare cluster garbled states](backups/export-at-old-spare-garbles.md)
 - [An export through a load balancer could miss an added cluster](backups/export-behind-a-balancer.md)
 - [An export could lack an atomic write that 0.4.0 had acknowledged](backups/export-drops-older-part.md)
@@ -55,6 +57,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [The backup command of 0.3.0 dropped the losses of an upgraded group](backups/old-backup-forgets-losses.md)
 - [A new group refused a backup for a rule that its own group had been allowed to keep](backups/old-backup-refused-for-its-rule.md)
 - [Restoring an older backup left alive some objects that were minted after it](backups/old-backup-spares-travellers.md)
+- [Data of early releases lacks facts that no later one can recover (open)](backups/old-data-has-gaps.md)
 - [A partial restore made objects `LOST` that it did not list](backups/part-restore-loses-bystanders.md)
 - [A rack that is lost during a restore seemed to keep the group closed for good](backups/rack-lost-in-a-restore.md)
 - [A restore never ended if a retired cluster of the backup still ran](backups/restore-after-retirement.md)
@@ -62,6 +65,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A restore left out another group's new object under an erased name](backups/restore-buries-namesake.md)
 - [`restore --class ,` restored every class](backups/restore-class-comma.md)
 - [With a rack away, a restore closed the group and could not finish](backups/restore-closes-with-a-rack-away.md)
+- [A restore dropped the waiting letter of an erased sender, and said nothing](backups/restore-drops-erased-senders-letter.md)
 - [A restore left out an object that was never erased](backups/restore-drops-object-made-anew.md)
 - [A backup whose class named its standbys could not be restored into another group](backups/restore-elsewhere-named-standbys.md)
 - [A restore filled the disks, and the group stayed closed](backups/restore-fills-disks-stays-closed.md)
@@ -73,6 +77,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A restore that met one damaged state left the group closed for good](backups/restore-meets-damaged-record.md)
 - [A backup with losses needed every cluster to place every class](backups/restore-needs-every-cluster.md)
 - [A restore that was refused had already changed the classes](backups/restore-refuses-after-changing-rules.md)
+- [A restore into a new group opened a class that was closed](backups/restore-reopens-closed-class.md)
 - [A restore asked to be run again when the group was open](backups/restore-says-closed-when-open.md)
 - [A restore just after `cluster recover` did not wait for the old leases](backups/restore-skips-recovered-leases.md)
 - [A restore turned some deleted escrows into `LOST`](backups/restore-turns-deleted-into-lost.md)
@@ -85,6 +90,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 
 ## Clients
 
+- [A refused atomic write named the wrong object](clients/atomic-write-blames-wrong-object.md)
 - [An autosave between an unknown send and its repeat doubled the letter](clients/autosave-doubles-letter.md)
 - [A cancelled mint left its object if the client then closed](clients/cancelled-mint-outlives-close.md)
 - [A cancelled mint left its object if the session then ended](clients/cancelled-mint-outlives-session.md)
@@ -108,6 +114,8 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [Java could not connect under an authority that the hosts' files lack](clients/java-omits-intermediates.md)
 - [A long lease from before a class's protection outlasted the heir's wait](clients/java-owner-after-protect.md)
 - [In Java, a mint that ended `UNKNOWN` outlived `close`](clients/java-unknown-mint-stays.md)
+- [A rival login corrupted the heap of a game server on the native library](clients/joint-claim-uses-freed-memory.md)
+- [A joint claim gave up at a failover, though it was told to wait or take](clients/joint-login-ends-at-a-failover.md)
 - [A game crashed at exit, and lost its last saves](clients/last-save-at-exit.md)
 - [The login recipe's last save failed as an uncaught exception](clients/last-save-throws-uncaught.md)
 - [A mint that was cancelled too late to be withdrawn had one try at its delete](clients/late-cancel-leaves-mint.md)
@@ -177,7 +185,10 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [Adding a retired cluster again cut its owners' minute short](configuration/added-again-cuts-the-minute.md)
 - [After its cluster is added again, a live session's claims are told that it has expired](configuration/added-again-refuses-claims.md)
 - [A cluster that was added back refused its game servers' logins for a minute](configuration/added-back-refuses-logins.md)
+- [`apply` added a cluster whose shards differed from the file's](configuration/apply-adds-other-shards.md)
+- [`apply` exited 0 though the cluster that it retired had been added back](configuration/apply-blesses-rejoined-cluster.md)
 - [A claim ended `UNKNOWN` at a retirement, though it had been granted nothing](configuration/claim-unknown-at-a-retirement.md)
+- [An empty `group:` line switched `apply`'s guard off](configuration/empty-group-line.md)
 - [A second group was founded though a listed cluster's seed was silent](configuration/founding-ignores-listed-clusters-seeds.md)
 - [After rebuilds, a vote that lost is finished under the winner's number](configuration/losing-vote-finished.md)
 - [Any number was taken for true](configuration/number-taken-for-consent.md)
@@ -202,6 +213,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [An erasure ended while a host that had the state was down](erasure/erase-overlooks-down-host.md)
 - [A repeated erasure can erase the name's next object](erasure/erase-repeat-erases-twice.md)
 - [An erasure skipped a retired cluster that was cut off](erasure/erase-skips-cut-off-retired.md)
+- [An erasure skipped a retired cluster once its name was used again](erasure/erase-skips-retired-namesake.md)
 - [An erasure hid a minted object's deletion](erasure/erase-swallows-deletion.md)
 - [A restore brought back a minted object that a game had erased](erasure/erased-minted-id-comes-back.md)
 - [A restore brought back an erased object once its cluster was abandoned](erasure/erased-returns-after-abandon.md)
@@ -217,9 +229,12 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A moment lacked the next object of a name that was erased twice](erasure/moment-after-repeated-erase.md)
 - [A moment told an erased object from its name's next one by clocks](erasure/moment-erases-by-clock.md)
 - [A power cut brought erased states back into an archive's folder](erasure/power-cut-undoes-archive-erasure.md)
+- [An erasure timed out while a host went through its log](erasure/purge-crawls-beside-clients.md)
 - [A refused erasure made an object's letters return at once](erasure/refused-erase-returns-letters.md)
 - [The directory never heard of an erasure whose name was used again](erasure/remade-name-forgets-erasure.md)
+- [An erasure that is repeated as a new request erases the name's next object](erasure/repeated-erasure-takes-next-object.md)
 - [A restore counted erased objects as restored](erasure/restore-counts-erased.md)
+- [A restore brought an erased object back if its id was on its way to another cluster](erasure/restore-revives-erased-traveller.md)
 - [A restore into another group brought erased objects back](erasure/restore-revives-erased.md)
 - [A restore that was run again kept an object that it said it had left out](erasure/resumed-restore-keeps-erased.md)
 - [0.4.0's erasures were lost with their cluster for an hour after the upgrade](erasure/rolling-upgrade-forgets-erasures.md)
@@ -315,8 +330,10 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A flood can make another poster's delayed post `TOO_OLD`](letters/flood-ages-posts.md)
 - [A grant said `created` of an object that held a sword](letters/grant-after-a-trade.md)
 - [Half an emoji lost a post, and sent a letter to a stranger](letters/half-emoji-key-drops-post.md)
+- [During a handover, refused updates and posts were `UNKNOWN` at every repeat](letters/handover-makes-refusals-unknown.md)
 - [An atomic write within one cluster waited for another that had just gone dark](letters/local-trade-waits-for-dark-cluster.md)
 - [A second login during a trade duplicated an item](letters/login-during-trade.md)
+- [A look was refused as `OWNED` during a retirement](letters/look-says-owned.md)
 - [A lost escrow kept its player from logging in](letters/lost-escrow-bars-login.md)
 - [An object that was `LOST` through an atomic write took letters and posts](letters/lost-object-takes-letters.md)
 - [C#: `Mail` stayed pending after a failed `InboxAsync`](letters/mail-forgotten-after-failed-inbox.md)
@@ -370,12 +387,14 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [Adding a cluster whose heap could not open a class stopped saves](overload/add-without-heap-stops-saves.md)
 - [Repair and handover cost a nearly full cluster its activations](overload/background-work-refuses-claims.md)
 - [A burst of saves took a backup's disk past a strict `freedisk` bound](overload/burst-passes-freedisk.md)
+- [A host that refused logins was never demoted, as its neighbours were busy](overload/busy-hosts-bar-demotion.md)
 - [A burst of claims on large objects ended their holder](overload/claims-crash-the-holder.md)
 - [In a crowd, a client has a fourth connection](overload/crowd-takes-fourth-connection.md)
 - [A crowd's saves delay grants](overload/crowds-delay-grants.md)
 - [A distant `wait` starved on an object that three clusters wanted](overload/distant-wait-starves.md)
 - [A burst of large grants held leases up, and every object was lost](overload/grant-burst-ends-session.md)
 - [Grants that waited for a dark standby held up others](overload/grants-starve-grants.md)
+- [A handover began slowly, and then took a quarter of the thread](overload/handover-ramps-at-each-end.md)
 - [A host's room was judged for each shard and class alone](overload/hosts-room-judged-alone.md)
 - [A burst of large looks held up new HTTP connections](overload/large-looks-delay-connections.md)
 - [A large save never left while small ones kept the window full](overload/large-save-starves.md)
@@ -388,6 +407,8 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [Look-ups of large states ended every host of the cluster](overload/lookup-burst-oom.md)
 - [Classes that did not fit the heap were accepted, and the cluster never stayed up](overload/many-classes-crash-loop.md)
 - [A large save was refused for good, though other hosts had room](overload/no-room-beside-roomy-spares.md)
+- [Calls were refused for ten times the wait that they would have had](overload/one-stall-is-multiplied.md)
+- [Repair crawled on hosts that had time for it](overload/peers-refusals-slow-repair.md)
 - [Releases of large objects during a failover put every host in a crash loop](overload/release-burst-failover-oom.md)
 - [Releases while a backup stalled ended each member of the shard in turn](overload/releases-crash-the-shard.md)
 - [Hosts that had just saved 58 objects of 4 MiB could not start](overload/restart-oom-large-states.md)
@@ -398,6 +419,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A burst of look-ups at large states held up other owners' saves](overload/show-burst-stops-saves.md)
 - [A silent standby cluster ran the holder out of heap](overload/silent-standby-oom.md)
 - [A host that had recovered went on refusing claims](overload/slow-after-overload.md)
+- [One slow follower made its neighbours refuse logins for minutes](overload/slow-follower-stalls-cell.md)
 - [Repair after a rack's loss seemed to begin late and take half a minute](overload/slow-repair.md)
 - [`status` said that every shard conformed while every save was refused](overload/status-green-while-no-room.md)
 - [Polling the status took the thread that renews leases](overload/status-starves-control.md)
@@ -411,6 +433,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A change of primary can leave a grant that nobody was told of](ownership/K18-stray-grant.md)
 - [A wait that had ended still evicted an owner](ownership/bygone-wait-evicts.md)
 - [`yieldingToWaiters` handed over to a waiter that had gone](ownership/bygone-wait-hands-over.md)
+- [Closing a class denied the repeat of a claim or mint that was granted](ownership/closed-class-denies-repeat.md)
 - [No name could be created after one of two directory keepers died](ownership/directory-waits-for-ever.md)
 - [Hosts that were frozen with their clocks went on trusting their leases](ownership/frozen-clocks.md)
 - [A frozen cluster granted a protected object's older state](ownership/frozen-cluster-grants.md)
@@ -458,6 +481,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [Saves were acknowledged with every copy in one rack](placement/K11-all-copies-in-one-rack.md)
 - [`class apply` stopped saves without `--force`](placement/class-apply-stops-saves.md)
 - [Copies take a disk past a strict `freedisk` bound](placement/copies-pass-freedisk.md)
+- [In cells the default throttle lapsed after ten seconds](placement/default-throttle-lapses.md)
 - [A delete was acknowledged on replicas that broke the rules](placement/delete-outside-the-rules.md)
 - [A drain of a host that was down stalled without saying so](placement/drain-never-ends.md)
 - [A drain left every copy in one rack, which stopped saves](placement/drain-stops-saves-in-one-rack.md)
@@ -476,6 +500,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A mistyped address range stopped hosts](placement/mistyped-range-stops-hosts.md)
 - [A blank host called any host drained and safe to stop](placement/new-host-says-drained.md)
 - [Repair does not make a returning host fetch more](placement/repair-outruns-a-return.md)
+- [The repeat of an update or post was acknowledged on replicas that break a strict rule](placement/repeat-passes-strict-rule.md)
 - [Replicas went to and fro near a `freedisk` bound](placement/replicas-never-rest.md)
 - [An acknowledged write is withheld if every member restarts and one stays away](placement/restarts-withhold-last-writes.md)
 - [A rack that came back deleted its own complete copies](placement/returning-rack-lacks-a-shard.md)
@@ -489,6 +514,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [The placer gives up on strict rules that have a layout](placement/tangled-rules.md)
 - [A class's first writes reached hosts that its rules exclude](placement/vacant-hosts-get-first-writes.md)
 - [`safe-to-stop` said yes for a host that backups need](placement/vacant-replica-called-safe.md)
+- [A write that was under way as a rule was bent said that it was within the rules](placement/write-hides-bent-rule.md)
 
 ## Recovery
 
@@ -611,14 +637,18 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A copy of a one-host cluster revived a retired cluster](rollbacks/copy-gives-standing.md)
 - [In an even group, a copy serves beside its original](rollbacks/copy-in-even-group.md)
 - [A copy of a one-host cluster voted](rollbacks/copy-votes.md)
+- [An upgraded host said falsely that its disk had been put back](rollbacks/deleted-folder-accuses-upgrade.md)
 - [After a power cut, a majority of the voters did not reopen](rollbacks/majority-is-not-enough.md)
 - [One moved folder stopped its cluster once that host led](rollbacks/moved-folder-stops-cluster.md)
+- [A retired cluster that still ran kept its namesake closed after a power cut](rollbacks/namesake-silences-witnesses.md)
 - [Without birth times, a copied folder passed for the original](rollbacks/no-birth-times.md)
 - [Restoring one player made him LOST](rollbacks/player-put-back-is-lost.md)
 - [After a power cut, clusters of one host wait 22 s](rollbacks/power-cut-holds-sole-voters.md)
 - [A group that was put back used an era again](rollbacks/put-back-reuses-era.md)
 - [A cluster that was put back dealt out minted ids again](rollbacks/put-back-reuses-sessions.md)
+- [Clusters that were put back could not be served if another was gone](rollbacks/put-back-waits-for-the-dead.md)
 - [Quick reboots of two one-host clusters stopped the third](rollbacks/reboots-stop-third-cluster.md)
+- [A rebuild believed `--unchanged` from a survivor that knew better](rollbacks/rebuild-believes-put-back-survivor.md)
 - [After an allowed rollback, a host said that objects did not exist](rollbacks/rollback-reads-folded-configuration.md)
 - [A put-back cluster was believed while its witness was away, and afterwards](rollbacks/rolled-back-disks.md)
 - ["Safe to switch off" was said before it was on any disk](rollbacks/safe-then-power-cut.md)
@@ -630,6 +660,8 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [Two clusters of three that were put back lost their protected objects](rollbacks/two-put-back-lose-protected.md)
 - [Three kinds of copy still vote](rollbacks/unmarked-copy-votes.md)
 - [A cluster that had voted confirmed a copy's disk](rollbacks/voter-confirms-copy.md)
+- [A cluster that waited for `--current` was made an heir, and counted as a standby](rollbacks/waiting-cluster-counts-as-live.md)
+- [Adding a cluster that waited for `--current` stopped the one that served](rollbacks/waiting-cluster-is-added.md)
 
 ## Security
 
@@ -638,6 +670,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A crowd from many addresses finished no handshake](security/crowd-finishes-no-handshake.md)
 - [A caller whose authority had expired was still let in](security/expired-authority-still-trusted.md)
 - [Strangers could fill a host's handshake threads](security/handshakes-are-unlimited.md)
+- [Another group acknowledged a post over HTTP](security/http-post-enters-other-group.md)
 - [Replacing the authority let revoked certificates back in](security/new-authority-forgets-revocations.md)
 - [Renewing a limited certificate with another right evicted its game server](security/new-rights-evict.md)
 - [A certificate with a new right could activate, but not renew](security/new-rights-still-evict.md)
@@ -662,6 +695,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A handover came before its listener, and the game never heard](standbys/handover-before-listener.md)
 - [A retirement stranded the directory without asking for `--strand`](standbys/keeper-seat-strands-unasked.md)
 - [A minted object that had been in more than 32 seats could never be activated again](standbys/long-trail.md)
+- [A standby got the changes that it had missed at 22 a second](standbys/missed-copies-crawl.md)
 - [A pointer that outdated its own object](standbys/pointer-outdates-its-object.md)
 - [A class was called protected while the directory was in one cluster](standbys/protected-before-directory.md)
 - [An object that was held while its class was protected had two owners](standbys/protected-while-held.md)
@@ -695,6 +729,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A disk that was full for a few seconds never took a replica again](storage/freed-disk-stays-full.md)
 - [A host that filled up with its own records never compacted again](storage/full-disk-never-compacts.md)
 - [A page that a power cut garbled before the first mark was taken for damage](storage/garbled-page-before-first-mark.md)
+- [Half-dealt logs passed for whole, and saved objects were not found](storage/half-dealt-logs-pass-for-whole.md)
 - [In a quiet cluster, a primary whose disk hung was kept](storage/hung-disk-stops-shards.md)
 - [A last write that was zeroed whole, with both its marks, was undone](storage/last-write-gone-without-trace.md)
 - [With states of 4 MiB the log passed its documented size](storage/log-passes-its-bound.md)
@@ -713,6 +748,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [One ruined record on a substitute's rack-mate made a rebuilt shard lost](storage/ruined-rackmate-loses-shard.md)
 - [One bad sector over an older segment's header cost all its replicas](storage/segment-header-loses-replicas.md)
 - [A cluster did not reopen after a simulated power cut](storage/shared-flush-unpromised.md)
+- [Compaction on a tight disk filled a loop](storage/tight-disk-fills-a-loop.md)
 - [Unmapping a file closed its channel, and the second time made zeros of it](storage/unmapping-closes-a-file.md)
 - [A ruined key that replay met first lost its whole shard](storage/unnoticed-ruin-loses-shard.md)
 
@@ -723,15 +759,19 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 
 ## Upgrades
 
+- [A removed host of 0.4.1 turned confirmed saves into empty states](upgrades/lost-old-host-empties-saves.md)
 - [Hosts of 0.2.0 saved where a rule in a newer form forbade it](upgrades/new-rule-while-mixed.md)
 - [The `backup` and `export` of 0.3.0 exited 0 with objects missing, against upgraded hosts](upgrades/old-commands-short-on-new-hosts.md)
 - [A cluster of 0.4.0 went on standing by with older copies](upgrades/old-host-keeps-standing-by.md)
+- [A removed host of 0.4.1 gave looks that lacked their due times](upgrades/old-host-looks.md)
+- [A change that was asked at an old host reopened a closed class](upgrades/old-host-reopens-closed-class.md)
 - [On 0.4.0's hosts, a restore advised options that did nothing](upgrades/old-hosts-bury-namesake.md)
 - [An upgrade from 0.2.0 stopped saves for as long as the old leader stayed](upgrades/old-leader-keeps-offenders.md)
 - [One search that failed kept later gaps' deletions out of the feed](upgrades/old-note-blocks-deletions.md)
 - [Hosts of an older release were believed without evidence](upgrades/old-release-believed.md)
 - [Until a host is upgraded, it has the bugs of 0.3.0](upgrades/older-hosts-keep-their-bugs.md)
 - [An HTTP session that is older than a class's protection loses all its objects when cut off](upgrades/older-http-session-evicted.md)
+- [A cluster that was put back to an older release took the group with it](upgrades/put-back-lowers-release.md)
 - [An id reserved before the upgrade could become an object](upgrades/reservation-while-mixed.md)
 - [The only upgraded cluster never hears that it is safe to switch off](upgrades/retire-wait-while-mixed.md)
 - [While a host is older, a leader that alone is cut off makes objects `STRANDED`](upgrades/stranded-while-mixed.md)

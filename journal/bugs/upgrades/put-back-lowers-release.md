@@ -10,6 +10,6 @@
 
 A mark in the configuration would be set only at the next change, and a group can run for days after an upgrade without one.
 
-**Cost.** A cluster that is put back to older *data*, with today's programs, is left out until every host on that roster has started or been declared lost. If one is missing, its `--put-back` has no witnesses, and asks for the era.
+**Cost.** A cluster that is put back to older *data*, with today's programs, is left out until every host on that roster has started or been declared lost, which its `--put-back` sees to. Witnesses still answer it. At first they did not, and that command asked for the era though every other cluster was up.
 
 **Test.** `ReleasesTest.aClusterThatIsPutBackToAnOlderRelease…`.

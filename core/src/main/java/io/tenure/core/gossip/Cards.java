@@ -73,7 +73,7 @@ public final class Cards {
     return runs.atLeast(release(id))
         ? null
         : ("cluster %1$s has gone back to release %2$s, and had moved on to %3$s for good. Start"
-                + " all its hosts with %3$s or later, and declare those lost that are gone")
+                + " all its hosts with %3$s or later, and see `tenure cluster recover` there")
             .formatted(card.getName(), runs, release(id));
   }
 

@@ -2,6 +2,8 @@ package io.tenure.core.gossip;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.Message;
+import io.tenure.core.wire.StandingRequest;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.Seats;
@@ -84,10 +86,7 @@ public final class Gossip {
     messenger.serve(GossipDigest.class, Messenger.Scope.GROUP, this::answer);
     messenger.on(GossipNews.class, Messenger.Scope.GROUP, (from, news) -> receive(news));
     messenger.screenOtherClusters(
-        packet ->
-            packet.body() instanceof GossipDigest || packet.body() instanceof GossipNews
-                ? null
-                : knowledge.cards().whyRefused(packet.clusterId()));
+        packet -> isForAnyCluster(packet.body()) ? null : knowledge.cards().whyRefused(packet.clusterId()));
     messenger.onNewerVersion(this::sawNewer);
     if (settings.forwardOnReceipt()) {
       held.onChange(() -> queue(GossipNews.newBuilder().setConfiguration(held.get()).build()));
@@ -266,5 +265,12 @@ public final class Gossip {
     if (!Knowledge.isEmpty(news)) {
       neighbours.get().forEach(neighbour -> messenger.send(neighbour, news));
     }
+  }
+
+  /** Neither gives a refused cluster anything, and one that was put back needs its witnesses. */
+  private static boolean isForAnyCluster(Message body) {
+    return body instanceof GossipDigest
+        || body instanceof GossipNews
+        || (body instanceof StandingRequest request && request.getInquiry());
   }
 }

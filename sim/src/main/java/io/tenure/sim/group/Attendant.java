@@ -94,7 +94,15 @@ final class Attendant {
             || !hasWitnesses(leader, this::mayBecomeWitness);
     return hopeless
         && !halfOfVoters(leader, host -> host.disk().restores() != seenOf(host).restores())
-        && !halfOfVoters(leader, host -> host.running() && isAsSeen(host));
+        && !enoughRanOn(leader);
+  }
+
+  /** Half do only beside a voter whose reboot in place counts for something. */
+  private boolean enoughRanOn(Machine<Node> leader) {
+    Predicate<Machine<Node>> ranOn = host -> host.running() && isAsSeen(host);
+    return setting == Settings.ColdStart.ASK
+        ? !halfOfVoters(leader, ranOn.negate())
+        : halfOfVoters(leader, ranOn);
   }
 
   private boolean isAsSeen(Machine<Node> host) {

@@ -3,6 +3,7 @@ package io.tenure.sim.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ConfigChange;
@@ -125,6 +126,10 @@ class ReleasesTest {
     assertThat(groupRuns("a")).isTrue();
     assertThat(notesOnC()).anyMatch(note -> note.contains("has gone back to release 0.4.1"));
     restartOn(Release.CURRENT, hosts);
+    Node putBack = hosts.getFirst().get();
+    world.await(putBack.group().coldStart().requireEraKnown());
+    world.await(putBack.controller().recover(List.of(), true, RecoveryOption.PUT_BACK));
+    world.runFor(Duration.ofSeconds(30));
     assertThat(notesOnC()).noneMatch(note -> note.contains("has gone back"));
   }
 
