@@ -3,7 +3,6 @@ package io.tenure.core.gossip;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.Message;
-import io.tenure.core.wire.StandingRequest;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.Seats;
@@ -23,6 +22,7 @@ import io.tenure.core.wire.GossipDigest;
 import io.tenure.core.wire.GossipNews;
 import io.tenure.core.wire.GossipReply;
 import io.tenure.core.wire.HostList;
+import io.tenure.core.wire.StandingRequest;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.List;
 import java.util.Set;
@@ -86,7 +86,10 @@ public final class Gossip {
     messenger.serve(GossipDigest.class, Messenger.Scope.GROUP, this::answer);
     messenger.on(GossipNews.class, Messenger.Scope.GROUP, (from, news) -> receive(news));
     messenger.screenOtherClusters(
-        packet -> isForAnyCluster(packet.body()) ? null : knowledge.cards().whyRefused(packet.clusterId()));
+        packet ->
+            isForAnyCluster(packet.body())
+                ? null
+                : knowledge.cards().whyRefused(packet.clusterId()));
     messenger.onNewerVersion(this::sawNewer);
     if (settings.forwardOnReceipt()) {
       held.onChange(() -> queue(GossipNews.newBuilder().setConfiguration(held.get()).build()));

@@ -3,10 +3,10 @@ package io.tenure.sim.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.controller.RecoveryOption;
 import io.tenure.core.port.Release;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
