@@ -536,6 +536,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A mark that 0.2.0 wrote too early was believed](recovery/false-finished-mark.md)
 - [A gathering beside a dark cluster stopped a group of three](recovery/gather-needs-both-others.md)
 - [After disks were put back, a saved name passed for a new one](recovery/gather-says-not-found.md)
+- [A gathered tombstone said `NOT_FOUND` of an object that was made later, and lost](recovery/gathered-tombstone-is-not-found.md)
 - [An heir that gave up one damaged record wrote off what it had yet to take](recovery/give-up-at-sole-heir.md)
 - [`config give-up` wrote off shards that had reopened](recovery/give-up-at-stale-host.md)
 - [Giving up shards that could have come back](recovery/give-up-before-salvage.md)
@@ -547,10 +548,11 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [After a give-up, a restart let the old owner outlast the wait](recovery/give-up-owner-outlives.md)
 - [Giving up shards whose hosts still run relied on clocks](recovery/give-up-relies-on-clocks.md)
 - [A standby's give-up of one record stopped a retired cluster's last saves](recovery/give-up-stops-last-saves.md)
-- [An object on its way to a shard that is given up waits for a claim](recovery/given-up-move-needs-a-claim.md)
+- [An object on its way to a seat with older copies waited for a claim](recovery/given-up-move-needs-a-claim.md)
 - [An heir that had not heard of a give-up took the emptied shard at its word](recovery/heir-unaware-of-give-up.md)
 - [`--keep-older` also agreed to losses that had yet to happen](recovery/keep-older-covers-later-losses.md)
 - [After `--keep-older`, an object that was on its way there was `LOST`](recovery/keep-older-loses-arrival.md)
+- [After a put-back, every player who had travelled and come home was `LOST`](recovery/keep-older-loses-returners.md)
 - [`--keep-older` served older states beside a standby that had every write](recovery/keep-older-passes-standby.md)
 - [`--keep-older` kept no protected class where `--unchanged` could not be said](recovery/keep-older-refuses-itself.md)
 - [After `--keep-older`, a name that the copies lacked repeated its epochs](recovery/keep-older-repeats-epoch.md)
@@ -560,6 +562,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [After `--keep-older` in a group of one, a saved name was `NOT_FOUND`](recovery/kept-name-is-not-found.md)
 - [Copies that were kept as older stood in for other clusters](recovery/kept-standby-serves-older.md)
 - [`--keep-older` made traders `LOST` though it had their copies](recovery/kept-trader-is-lost.md)
+- [A rebuild counted on versions that it had learned with its disks in doubt](recovery/known-version-in-doubt.md)
 - [When half of the disks were slow, healthy hosts were set aside](recovery/last-witnesses-set-aside.md)
 - [A delete made after an abandonment turned into `LOST`](recovery/later-delete-turns-lost.md)
 - [An acknowledged letter or update lost to an arrival that was passed over](recovery/letter-ties-with-arrival.md)
@@ -572,7 +575,10 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A shard that was split over a rack was lost if the controller outlived the other two](recovery/no-gathering-without-a-rebuild.md)
 - [After a rebuild, one class's missing shards held up every other class](recovery/old-abandonment-stalls-rebuild.md)
 - [One record that another cluster had given up stalled a later rebuild](recovery/old-give-up-stalls-rebuild.md)
+- [Long after a rebuild that lost nothing, one dark cluster stopped new names everywhere](recovery/old-rebuild-stops-new-names.md)
 - [A standby that has given up some shards counts as sound](recovery/partly-lost-standby-counts-as-sound.md)
+- [After a put-back, no new player could be made](recovery/put-back-loses-new-names.md)
+- [A snapshot from before the cluster's last rebuild lost every object](recovery/put-back-past-a-rebuild.md)
 - [A rebuild undid writes on a substitute that had been declared lost earlier](recovery/rebuild-after-lose-serves-older.md)
 - [A witness that was off vouched for what it did not see](recovery/rebuild-believes-absent-witness.md)
 - [A witness that was cut off vouched for what it did not see](recovery/rebuild-believes-cut-off-witness.md)
@@ -612,10 +618,12 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A ruined pin closed its shard until it was given up](recovery/ruined-pin-needs-give-up.md)
 - [Two unconfirmed candidates gave way to each other](recovery/seats-point-at-each-other.md)
 - [Records that were sent to an heir were written off with it](recovery/sent-to-an-abandoned-heir.md)
+- [A rebuilt cluster took a silent seat for empty, and objects got two owners](recovery/silent-seat-is-taken-for-empty.md)
 - [A look said `NOT_FOUND` of an object that moved meanwhile](recovery/stale-blank-is-not-found.md)
 - [The list of stranded names was empty, and exited 0, once a lone cluster had been rebuilt](recovery/stranded-list-empty-after-rebuild.md)
 - [A rebuild and a give-up together lost the objects that were moving into that cluster](recovery/travellers-lost-after-a-rebuild.md)
 - [Two give-ups on one list never ended](recovery/two-give-ups-never-end.md)
+- [An unconfirmed record was let in on a guess](recovery/unconfirmed-is-let-in.md)
 - [A list showed one record through its holder, and another through its standbys](recovery/uncopied-arrival-is-lost.md)
 - [Replacing an unfinished restore dropped a namesake, or was always refused](recovery/unread-marks-misjudge.md)
 - [The runbook gave up the last copies beside a standby whose shards were lost](recovery/wiped-standby-counts-as-sound.md)
