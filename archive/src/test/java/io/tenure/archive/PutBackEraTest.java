@@ -77,6 +77,9 @@ class PutBackEraTest {
     try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
       String host = " --host " + lab.host(HOST).http();
       saveInEra(lab);
+      try (var game = Tenure.connect(lab.host(HOST).address())) {
+        game.activate("inventory", "bob", Claim.WAIT.orCreate()).writeAndRelease(new byte[1]);
+      }
       copy(Path.of(lab.host(HOST).data()), folder.resolve("snapshot"));
       run(0, "history erase inventory/ann" + archive + host);
       lab.kill(HOST);
@@ -85,7 +88,8 @@ class PutBackEraTest {
       Await.until(() -> run(0, "cluster recover --put-back --above-era 0" + host));
       Await.until(() -> run(0, "cluster recover --keep-older" + archive + host));
 
-      Await.until(() -> assertThat(run(1, "object show inventory/ann" + host)).contains("LOST"));
+      Await.until(() -> run(0, "object show inventory/bob" + host));
+      Await.until(() -> assertThat(run(1, "object show inventory/ann" + host)).contains("LOST:"));
     }
   }
 
