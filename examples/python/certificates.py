@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import os
 import re
 import ssl
 import tempfile
@@ -89,7 +90,8 @@ class Tls:
     def __init__(self, source: str | Path | ssl.SSLContext) -> None:
         self._file: Path | None = None
         self._revoked: set[int] = set()
-        self._pem: bytes | None = None
+        self._trust = os.getenv("TENURE_TRUST")  # Further authorities and revocations.
+        self._reading: tuple[bytes, bytes] | None = None
         self._reader: threading.Thread | None = None
         if isinstance(source, ssl.SSLContext):
             if source.cert_store_stats()["crl"]:
@@ -132,6 +134,12 @@ class Tls:
 
     def _take_up(self, file: Path) -> None:
         files = files_of(file)
-        if (pem := b"\n".join(each.read_bytes() for each in files)) != self._pem:
+        pem = b"\n".join(each.read_bytes() for each in files)
+        trusted = Path(self._trust).read_bytes() if self._trust else b""
+        if (pem, trusted) != self._reading:
             self._revoked.update(revoked_in(pem, file))
-            self._context, self._pem = context_from(pem, files), pem
+            self._revoked.update(revoked_in(trusted, Path(self._trust or "")))
+            context = context_from(pem, files)
+            for block in re.findall(rb"-----BEGIN CERTIFICATE-----([^-]*)", trusted):
+                context.load_verify_locations(cadata=base64.b64decode(block))
+            self._context, self._reading = context, (pem, trusted)

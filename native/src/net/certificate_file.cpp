@@ -2,6 +2,7 @@
 
 #include <asio/ssl/context.hpp>
 #include <asio/ssl/error.hpp>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <stdexcept>
@@ -50,6 +51,31 @@ std::string read_file_or_folder(const std::filesystem::path& path) {
   std::string found = read_folder(path);
   for (std::string earlier; found != earlier;) earlier = std::exchange(found, read_folder(path));
   return found;
+}
+
+std::string named_trust() {
+  const char* named = std::getenv("TENURE_TRUST");  // NOLINT(concurrency-mt-unsafe)
+  return named == nullptr ? "" : named;
+}
+
+std::string read_trust(const std::string& trust) {
+  try {
+    return trust.empty() ? "" : "\n" + read_file(std::filesystem::u8path(trust));
+  } catch (const std::runtime_error& unreadable) {
+    throw std::runtime_error("TENURE_TRUST names " + trust + ": " + unreadable.what());
+  }
+}
+
+std::string read_both(const std::string& path, const std::string& trust) {
+  return read_file_or_folder(std::filesystem::u8path(path)) + read_trust(trust);
+}
+
+void note_revocations(const std::string& pem, std::set<std::string>& noted) {
+  const std::string end = "-----END X509 CRL-----";
+  for (size_t at = 0; (at = pem.find("-----BEGIN X509 CRL-----", at)) != std::string::npos; at++) {
+    const size_t last = pem.find(end, at);
+    if (last != std::string::npos) noted.insert(pem.substr(at, last + end.size() - at));
+  }
 }
 
 // OpenSSL's own check wants exactly one list for each authority. A file has any number, even none.
@@ -112,7 +138,9 @@ std::shared_ptr<asio::ssl::context> context_from(const std::string& pem) {
 
 }  // namespace
 
-CertificateFile::CertificateFile(std::string path) : path_(std::move(path)) { load(); }
+CertificateFile::CertificateFile(std::string path) : path_(std::move(path)), trust_(named_trust()) {
+  load();
+}
 
 std::shared_ptr<asio::ssl::context> CertificateFile::context() {
   load();
@@ -124,7 +152,7 @@ void CertificateFile::watch() {
     return;
   try {
     if (found_.valid() && found_.get() != contents_) load();
-    found_ = std::async(std::launch::async, read_file_or_folder, std::filesystem::u8path(path_));
+    found_ = std::async(std::launch::async, read_both, path_, trust_);
   } catch (const std::runtime_error&) {
     // The file cannot be read just now, or there is no thread to be had. The next call tries again.
   }
@@ -147,9 +175,14 @@ bool CertificateFile::vouches_for(SSL* connection) const {
 void CertificateFile::load() {
   std::string fault;
   try {
-    std::string contents = read_file_or_folder(std::filesystem::u8path(path_));
+    const auto path = std::filesystem::u8path(path_);
+    const std::string own = read_file_or_folder(path);
+    std::string contents = own + read_trust(trust_);
     if (context_ && contents == contents_) return;
-    context_ = context_from(contents);
+    std::string all = contents;
+    for (const std::string& revocation : ever_in_folder_) all += "\n" + revocation + "\n";
+    context_ = context_from(all);
+    if (std::filesystem::is_directory(path)) note_revocations(own, ever_in_folder_);
     contents_ = std::move(contents);
     reading_++;
   } catch (const std::runtime_error& unfit) {

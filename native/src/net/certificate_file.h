@@ -2,6 +2,7 @@
 
 #include <future>
 #include <memory>
+#include <set>
 #include <string>
 #include <system_error>
 
@@ -13,7 +14,8 @@ class context;
 namespace tenure::net {
 
 /// A game server's key, its certificate and the authorities that it trusts: one PEM file, or a
-/// folder of tls.key, tls.crt and ca.crt.
+/// folder of tls.key, tls.crt and ca.crt. The environment's TENURE_TRUST may name a file of further
+/// authorities and revocations.
 class CertificateFile {
  public:
   /// Throws std::invalid_argument if the file is unfit.
@@ -37,7 +39,11 @@ class CertificateFile {
   void load();
 
   const std::string path_;
+  /// Empty if there is none.
+  const std::string trust_;
   std::string contents_;
+  /// A folder is rewritten by its issuer, which knows of no revocation. So none of those ends.
+  std::set<std::string> ever_in_folder_;
   std::shared_ptr<asio::ssl::context> context_;
   size_t reading_ = 0;
   std::future<std::string> found_;

@@ -7,8 +7,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Network;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.wire.LinkHello;
+import io.tenure.core.wire.PathProbe;
+import io.tenure.core.wire.RelayedPacket;
 import io.tenure.host.net.Endpoints;
 import io.tenure.host.net.Listener;
 import io.tenure.host.net.Loop;
@@ -145,6 +150,40 @@ class IntermediateTest {
     }
   }
 
+  /** The renewed authority has the old one's name, and a new key. */
+  @ParameterizedTest
+  @ValueSource(ints = {90, -1})
+  void aHostUnderARenewedAuthorityIsTrustedDirectlyAndThroughARelay(int daysLeftOfTheOld)
+      throws Exception {
+    Issued old = issue("CN=hosts", newKey(), root, daysLeftOfTheOld);
+    Issued renewed = issue("CN=hosts", newKey(), root, 90);
+    Issued host = issue("CN=h2,OU=host", newKey(), renewed, 90);
+    Pem own = Pem.of(host.key().getPrivate()).plus(host.pem()).plus(renewed.pem());
+    Path its = Files.writeString(folder.resolve("h2.pem"), own.plus(root.pem()).text());
+    var other = new TlsGuard(CertificateFile.open(its), _ -> {}, 4);
+    hostTrusts(root.pem().plus(old.pem()));
+
+    try (Socket connection = connectAs(own.plus(root.pem()))) {
+      assertThat(isAdmitted(connection)).isTrue();
+    }
+    var from = LinkHello.newBuilder().setCluster("eu").setName("h2").setAddress("127.0.0.1:1");
+    var probe =
+        RelayedPacket.newBuilder()
+            .setFrom(from)
+            .setTo(listener.address().text())
+            .setTypeId(Network.typeId(PathProbe.getDefaultInstance()))
+            .setCall(1)
+            .setPassedOn(true);
+    assertThat(guard.isAuthentic(new EmbeddedChannel(), other.seal(probe.build()))).isTrue();
+  }
+
+  @Test
+  void everyValueOfAJoinedAttributeCounts() throws Exception {
+    Issued shop = issue("CN=shop,OU=limited,L=look+L=post,O=guild+O=wallet", newKey(), lower, 90);
+
+    assertThat(Identity.of(shop.certificate()).rights()).hasToString("look,post in guild,wallet");
+  }
+
   private void serve(Channel connection) {
     guard.accepted(connection);
     connection
@@ -154,7 +193,7 @@ class IntermediateTest {
               @Override
               protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
                 try {
-                  guard.admit(connection, Set.of(Identity.Kind.GAME_SERVER));
+                  guard.admit(connection, Set.of(Identity.Kind.GAME_SERVER, Identity.Kind.HOST));
                   var _ = context.writeAndFlush(in.retain());
                 } catch (Refusal anonymous) {
                   var _ = context.close();
@@ -169,8 +208,11 @@ class IntermediateTest {
   }
 
   private Socket connect(Pem authorities) throws Exception {
-    Pem ofHosts = Pem.read(folder.resolve(Authority.CERTIFICATE));
-    Pem own = Pem.of(game.key().getPrivate()).plus(game.pem()).plus(authorities).plus(ofHosts);
+    return connectAs(Pem.of(game.key().getPrivate()).plus(game.pem()).plus(authorities));
+  }
+
+  private Socket connectAs(Pem holder) throws Exception {
+    Pem own = holder.plus(Pem.read(folder.resolve(Authority.CERTIFICATE)));
     var to = Endpoints.resolve(listener.address());
     return Credentials.of(own)
         .context()

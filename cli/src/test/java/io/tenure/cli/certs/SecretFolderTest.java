@@ -7,9 +7,11 @@ import io.tenure.protocol.tls.CertificateFile;
 import io.tenure.protocol.tls.Credentials;
 import io.tenure.protocol.tls.Identity;
 import io.tenure.protocol.tls.Pem;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.time.Duration;
@@ -49,6 +51,57 @@ class SecretFolderTest {
 
     assertThat(file.reload()).isTrue();
     assertThat(file.current().certificate()).isEqualTo(renewed.certificates().getFirst());
+  }
+
+  @Test
+  void aRevocationInTheFolderOutlastsTheRenewalThatDropsIt() throws Exception {
+    Pem leaked = issue();
+    CertificateFile file = CertificateFile.open(secret);
+    Files.writeString(secret.resolve("ca.crt"), revocationOf(leaked), StandardOpenOption.APPEND);
+    file.reload();
+    assertThat(file.keepsDroppedRevocations()).isFalse();
+
+    Pem renewed = issue();
+    SecretFolder.mount(secret, renewed);
+    file.reload();
+
+    assertThat(file.current().certificate()).isEqualTo(renewed.certificates().getFirst());
+    assertRevoked(file, leaked);
+    assertThat(file.keepsDroppedRevocations()).isTrue();
+  }
+
+  @Test
+  void theOperatorsFileIsFollowedAndItsLastReadingOutlastsIt() throws Exception {
+    Pem leaked = issue();
+    Path trust = Files.createFile(folder.resolve("trust.pem"));
+    CertificateFile file = CertificateFile.open(secret, trust, _ -> {});
+    file.current().vouchFor(leaked.certificates().getFirst());
+
+    Files.writeString(trust, revocationOf(leaked));
+    SecretFolder.mount(secret, issue());
+    assertThat(file.reload()).isTrue();
+    assertRevoked(file, leaked);
+    assertRevoked(CertificateFile.open(secret, trust, _ -> {}), leaked);
+
+    Files.delete(trust);
+    assertThatThrownBy(file::reload).hasMessageEndingWith("trust.pem: no such file");
+    assertRevoked(file, leaked);
+    assertThatThrownBy(() -> CertificateFile.open(secret, trust, _ -> {}))
+        .hasMessageEndingWith("trust.pem: no such file");
+  }
+
+  @Test
+  void theOperatorsFileAddsAnAuthority() throws Exception {
+    Path next = folder.resolve("next");
+    var holder = new Identity(Identity.Kind.GAME_SERVER, "us");
+    Pem other = Authority.create(next, LIFE).issue(holder, List.of(), Instant.now().plus(LIFE));
+    var certificate = other.certificates().getFirst();
+
+    assertThatThrownBy(() -> CertificateFile.open(secret).current().vouchFor(certificate))
+        .hasMessageContaining("another authority");
+    CertificateFile.open(secret, next.resolve(Authority.CERTIFICATE), _ -> {})
+        .current()
+        .vouchFor(certificate);
   }
 
   @Test
@@ -103,6 +156,16 @@ class SecretFolderTest {
     Files.writeString(secret.resolve("tls.key"), key.text());
     assertThatThrownBy(() -> CertificateFile.open(secret))
         .hasMessageContaining("does not belong to the certificate");
+  }
+
+  private String revocationOf(Pem leaked) throws IOException {
+    Path file = Files.writeString(folder.resolve("leaked.pem"), leaked.text());
+    return authority.revoke(file, folder).text();
+  }
+
+  private static void assertRevoked(CertificateFile file, Pem leaked) {
+    assertThatThrownBy(() -> file.current().vouchFor(leaked.certificates().getFirst()))
+        .hasMessageContaining("revoked");
   }
 
   private Pem issue() {

@@ -26,6 +26,7 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -530,6 +531,54 @@ abstract class Conformance {
       try (var game = new Candidate(command, List.of(front.address()), environment)) {
         assertThat(game.ask("activate", "inventory", id, "fail", "create")).isEqualTo("ok 0");
       }
+    }
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "tls", matches = "false")
+  void keepsARevocationThatARenewalDropsFromItsFolder(@TempDir Path folder) throws Exception {
+    certs(folder, "authority");
+    try (var front = frontUnder(folder)) {
+      Pem own = Pem.read(folder.resolve("own.pem"));
+      Path secret = SecretFolder.mount(folder.resolve("tls"), own);
+      var environment = Map.of("ADAPTER_TLS", secret.toString());
+      try (var game = new Candidate(command, List.of(front.address()), environment)) {
+        assertThat(game.ask("activate", "inventory", id, "fail", "create")).isEqualTo("ok 0");
+        certs(folder, "revoke", folder.resolve("host.pem"));
+        Files.writeString(
+            secret.resolve("ca.crt"), Files.readString(folder.resolve("authority.pem")));
+        assertHangsUp(game);
+
+        SecretFolder.mount(secret, own);
+        assertThat(game.ask("activate", "inventory", id + "2", "fail", "create"))
+            .startsWith("error");
+      }
+    }
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "tls", matches = "false")
+  void followsTheAuthoritiesAndRevocationsThatItsEnvironmentNames(@TempDir Path folder)
+      throws IOException {
+    Path other = folder.resolve("other");
+    certs(folder, "authority");
+    certs(other, "authority");
+    certs(folder, "game-server", "own", "--out", folder.resolve("own.pem"));
+    certs(other, "host", "eu/h1", "--out", other.resolve("host.pem"));
+    Files.writeString(
+        other.resolve("host.pem"),
+        Files.readString(folder.resolve("authority.pem")),
+        StandardOpenOption.APPEND);
+    // Revoking adds to that file.
+    var environment =
+        Map.of(
+            "ADAPTER_TLS", folder.resolve("own.pem").toString(),
+            "TENURE_TRUST", other.resolve("authority.pem").toString());
+    try (var front = new TlsFront(other.resolve("host.pem"), hosts().getFirst());
+        var game = new Candidate(command, List.of(front.address()), environment)) {
+      assertThat(game.ask("activate", "inventory", id, "fail", "create")).isEqualTo("ok 0");
+      certs(other, "revoke", other.resolve("host.pem"));
+      assertHangsUp(game);
     }
   }
 

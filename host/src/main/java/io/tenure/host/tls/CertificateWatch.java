@@ -69,6 +69,11 @@ public final class CertificateWatch {
         warn("Other hosts refuse this one, since " + file.path() + " " + HostNames.UNBOUND);
       } else if (left.compareTo(NOTICE) < 0) {
         warn(file.path() + " expires in under " + (left.toDays() + 1) + " days; replace it");
+      } else if (file.keepsDroppedRevocations()) {
+        warn(
+            file.path()
+                + " has lost a revocation, which holds only until this host restarts; put it in a"
+                + " file that TENURE_TRUST names");
       } else {
         lastWarning = "";
       }

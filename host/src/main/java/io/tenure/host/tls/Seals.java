@@ -22,6 +22,7 @@ import java.security.SignatureException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -99,6 +100,9 @@ final class Seals {
               .setCertificate(ByteString.copyFrom(reading.certificate().getEncoded()))
               .setPublicKey(key)
               .setSignature(ByteString.copyFrom(reading.signer().sign(signedPart(self, key))));
+      for (X509Certificate authority : reading.intermediates()) {
+        introduction.addIntermediates(ByteString.copyFrom(authority.getEncoded()));
+      }
       made = new Own(reading, introduction.build());
       own = made;
     }
@@ -116,11 +120,12 @@ final class Seals {
         && sender.holder().isStillTrusted(reading)) {
       return sender;
     }
-    var certificate =
-        (X509Certificate)
-            CertificateFactory.getInstance("X.509")
-                .generateCertificate(shown.getCertificate().newInput());
-    Holder holder = Holder.checked(List.of(certificate), reading);
+    X509Certificate certificate = parse(shown.getCertificate());
+    var chain = new ArrayList<>(List.of(certificate));
+    for (ByteString authority : shown.getIntermediatesList()) {
+      chain.add(parse(authority));
+    }
+    Holder holder = Holder.checked(chain, reading);
     byte[] signed = signedPart(envelope.getFrom(), shown.getPublicKey());
     if (holder.identity().kind() != Identity.Kind.HOST
         || !holder.names().allow(peer)
@@ -130,6 +135,11 @@ final class Seals {
     sender = new Known(peer, shown, holder, agree(shown.getPublicKey()));
     known.put(peer.address(), sender);
     return sender;
+  }
+
+  private static X509Certificate parse(ByteString encoded) throws GeneralSecurityException {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509").generateCertificate(encoded.newInput());
   }
 
   private SecretKey agree(ByteString publicKey) throws GeneralSecurityException {

@@ -1,13 +1,19 @@
 package io.tenure.protocol.tls;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.X509CRL;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file made by {@code tenure certs}, or a folder of {@code tls.key}, {@code tls.crt} and {@code
- * ca.crt}. Either may be replaced while it is in use.
+ * ca.crt}. Either may be replaced while it is in use. So may the file of further authorities and
+ * revocations that the environment's {@code TENURE_TRUST} names, if it names one.
  */
 public final class CertificateFile {
   /** What the holder demands of every reading, the first and each later one. */
@@ -16,15 +22,24 @@ public final class CertificateFile {
   }
 
   private final Path path;
+  private final @Nullable Path trust;
   private final Demand demand;
-  private Pem loaded;
+
+  /** A folder is rewritten by its issuer, which knows of no revocation. So none of those ends. */
+  private final Set<X509CRL> everInFolder = new LinkedHashSet<>();
+
+  private Reading loaded;
+  private boolean keepsDroppedRevocations;
   private volatile Credentials current;
 
-  private CertificateFile(Path path, Demand demand) throws IOException {
+  private record Reading(Pem own, Pem trusted) {}
+
+  private CertificateFile(Path path, @Nullable Path trust, Demand demand) throws IOException {
     this.path = path;
+    this.trust = trust;
     this.demand = demand;
-    loaded = Pem.read(path);
-    current = parse(loaded);
+    loaded = read();
+    current = parse(loaded, demand);
   }
 
   /**
@@ -38,7 +53,14 @@ public final class CertificateFile {
 
   /** The same; a reading that does not meet {@code demand} is never put to use. */
   public static CertificateFile open(Path path, Demand demand) throws IOException {
-    return new CertificateFile(path, demand);
+    String trust = System.getenv().getOrDefault("TENURE_TRUST", "");
+    return open(path, trust.isEmpty() ? null : Path.of(trust), demand);
+  }
+
+  /** The same, with this file of authorities and revocations in place of the environment's. */
+  public static CertificateFile open(Path path, @Nullable Path trust, Demand demand)
+      throws IOException {
+    return new CertificateFile(path, trust, demand);
   }
 
   /**
@@ -64,27 +86,50 @@ public final class CertificateFile {
    * @throws IOException if they are unfit or for another role; the last good ones stay in use
    */
   public synchronized boolean reload() throws IOException {
-    Pem found = Pem.read(path);
+    Reading found = read();
     if (found.equals(loaded)) {
       return false;
     }
-    Credentials next = parse(found);
-    if (next.identity().kind() != current.identity().kind()) {
-      throw new IOException(
-          path + " was for " + current.identity() + ", and is now for " + next.identity());
-    }
-    current = next;
+    current = parse(found, this::requireFitToFollow);
     loaded = found;
     return true;
   }
 
-  private Credentials parse(Pem pem) throws IOException {
+  /** Whether a revocation is in force that no file has any more, and so would end at a restart. */
+  public synchronized boolean keepsDroppedRevocations() {
+    return keepsDroppedRevocations;
+  }
+
+  private void requireFitToFollow(Credentials next) throws IOException {
+    demand.check(next);
+    if (next.identity().kind() != current.identity().kind()) {
+      throw new IOException(
+          path + " was for " + current.identity() + ", and is now for " + next.identity());
+    }
+  }
+
+  private Reading read() throws IOException {
+    return new Reading(Pem.read(path), trust == null ? new Pem("") : Pem.read(trust));
+  }
+
+  private Credentials parse(Reading found, Demand required) throws IOException {
     try {
-      Credentials reading = Credentials.of(pem);
-      demand.check(reading);
+      Pem all = found.own().plus(found.trusted().forAppending());
+      var dropped = new LinkedHashSet<>(everInFolder);
+      all.revocations().forEach(dropped::remove);
+      for (X509CRL list : dropped) {
+        all = all.plus(Pem.of(list).forAppending());
+      }
+      Credentials reading = Credentials.of(all);
+      required.check(reading);
+      if (Files.isDirectory(path)) {
+        everInFolder.addAll(found.own().revocations());
+      }
+      keepsDroppedRevocations = !dropped.isEmpty();
       return reading;
     } catch (GeneralSecurityException | IllegalArgumentException unfit) {
-      throw new IOException(path + ": " + unfit.getMessage(), unfit);
+      String files = path + (trust == null ? "" : ", with " + trust);
+      throw new IOException(files + ": " + unfit.getMessage(), unfit);
     }
   }
 }

@@ -46,7 +46,7 @@ final class ChainDates extends PKIXCertPathChecker {
           .filter(a -> a.getSubjectX500Principal().equals(link.getIssuerX500Principal()))
           .filter(a -> !a.getSubjectX500Principal().equals(a.getIssuerX500Principal()))
           .filter(a -> !chain.contains(a) && signed(a, link))
-          .filter(a -> Instant.now().isBefore(Credentials.expiry(a)))
+          .filter(ChainDates::isInDate)
           .forEach(chain::add);
     }
     return chain;
@@ -59,12 +59,17 @@ final class ChainDates extends PKIXCertPathChecker {
     var further = above.stream().filter(a -> !named.contains(a)).toList();
     Instant own = Credentials.expiry(link);
     return named.stream()
-        // A signature takes a millisecond to check, and decides nothing for a name that is unique.
-        .filter(authority -> named.size() == 1 || signed(authority, link))
+        // A signature takes a millisecond to check. For a name that is unique it decides nothing,
+        // until that has expired: the link may be from a successor that the file lacks.
+        .filter(authority -> (named.size() == 1 && isInDate(authority)) || signed(authority, link))
         .map(authority -> expiry(authority, further))
         .max(Instant::compareTo)
         .filter(end -> end.isBefore(own))
         .orElse(own);
+  }
+
+  private static boolean isInDate(X509Certificate authority) {
+    return Instant.now().isBefore(Credentials.expiry(authority));
   }
 
   private static boolean signed(X509Certificate authority, X509Certificate certificate) {

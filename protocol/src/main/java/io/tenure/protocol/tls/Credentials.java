@@ -57,12 +57,7 @@ public record Credentials(
     // This store never leaves memory, and PKCS12 would spend 50 ms on stretching its password.
     var keyStore = KeyStore.getInstance("JKS");
     keyStore.load(null, null);
-    Identity identity = Identity.of(own);
-    // A host's must do by itself, since that is all that its relayed packets carry.
-    List<X509Certificate> shown =
-        identity.kind() == Identity.Kind.HOST
-            ? List.of(own)
-            : new ChainDates(authorities).withIntermediates(own);
+    List<X509Certificate> shown = new ChainDates(authorities).withIntermediates(own);
     keyStore.setKeyEntry("own", key, new char[0], shown.toArray(Certificate[]::new));
     var keys = KeyManagerFactory.getInstance("SunX509");
     keys.init(keyStore, new char[0]);
@@ -70,7 +65,8 @@ public record Credentials(
     var context = SSLContext.getInstance("TLSv1.3");
     context.init(keys.getKeyManagers(), trusted.getTrustManagers(), null);
     var credentials =
-        new Credentials(identity, own, authorities, revocations, trust, context, new Signer(key));
+        new Credentials(
+            Identity.of(own), own, authorities, revocations, trust, context, new Signer(key));
     credentials.vouchFor(own);
     return credentials;
   }
@@ -90,6 +86,12 @@ public record Credentials(
           "the certificate is not for client authentication, or is from another authority",
           untrusted);
     }
+  }
+
+  /** The authorities between its certificate and a root, which it shows with that. */
+  public List<X509Certificate> intermediates() {
+    List<X509Certificate> chain = new ChainDates(authorities).withIntermediates(certificate);
+    return chain.subList(1, chain.size());
   }
 
   /** Throws, in words for the operator, if it has expired or is not yet valid. */

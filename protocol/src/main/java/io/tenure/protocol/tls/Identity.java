@@ -4,7 +4,8 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import javax.naming.InvalidNameException;
+import javax.naming.NamingException;
+import javax.naming.directory.Attribute;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import org.jspecify.annotations.Nullable;
@@ -102,15 +103,13 @@ public record Identity(Kind kind, String name, Rights rights) {
     var values = new ArrayList<String>();
     try {
       for (Rdn part : new LdapName(subject).getRdns()) {
-        // Only its first attribute would be seen, and a class that is missed allows every class.
-        if (part.size() > 1 && type.equals("O")) {
-          throw new IllegalArgumentException("the subject " + subject + " joins attributes with +");
-        }
-        if (part.getType().equals(type)) {
-          values.add(part.getValue().toString());
+        // Go, and so cert-manager, joins the values of one type in one part.
+        Attribute all = part.toAttributes().get(type);
+        for (int i = 0; all != null && i < all.size(); i++) {
+          values.add(all.get(i).toString());
         }
       }
-    } catch (InvalidNameException unreadable) {
+    } catch (NamingException unreadable) {
       throw new IllegalArgumentException("the subject " + subject + " is malformed", unreadable);
     }
     return values;
