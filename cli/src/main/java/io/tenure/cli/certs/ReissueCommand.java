@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
     name = "reissue",
     description =
         "Make a bound certificate for each host that lacks one. Once all have theirs, have the"
-            + " group refuse any other.")
+            + " group refuse any other, and revoke the old ones.")
 final class ReissueCommand implements Runnable {
   @Mixin CertsCommand.Folder folder;
   @Mixin HostOption host;
@@ -37,9 +37,17 @@ final class ReissueCommand implements Runnable {
     }
     Binding.Survey found =
         client.post("/v1/certificates/bind", new Binding.Order(force), Binding.Survey.class);
+    var replaced = new Replaced(folder.path);
     if (found.done()) {
+      Path revocations = replaced.revokeAll();
       output.print(
           found, () -> "The group accepts only certificates that are bound to their hosts.");
+      if (revocations != null) {
+        output.progress(
+            "Clients, and hosts with an empty folder, accept the old ones until you append "
+                + revocations
+                + " to their files. Those made from now on have it");
+      }
       return;
     }
     if (found.unbound().isEmpty()) {
@@ -49,6 +57,9 @@ final class ReissueCommand implements Runnable {
               + " them that has an unbound certificate is shut out until it gets a new one");
     }
     boolean ours = Authority.isIn(folder.path);
+    if (ours) {
+      found.unbound().forEach(each -> replaced.note(each.certificate()));
+    }
     List<List<String>> rows =
         found.unbound().stream()
             .sorted(Comparator.comparing(Binding.Unbound::host))

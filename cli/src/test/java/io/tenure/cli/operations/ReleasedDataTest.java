@@ -3,19 +3,24 @@ package io.tenure.cli.operations;
 import static io.tenure.cli.Waiting.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.cli.certs.Authority;
 import io.tenure.cli.lab.Lab;
 import io.tenure.cli.lab.LabHost;
 import io.tenure.client.Claim;
 import io.tenure.client.Tenure;
+import io.tenure.protocol.tls.CertificateFile;
+import io.tenure.protocol.tls.Credentials;
 import io.tenure.protocol.tls.Identity;
 import io.tenure.protocol.tls.Identity.Kind;
+import io.tenure.protocol.tls.Pem;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -178,7 +183,7 @@ class ReleasedDataTest {
   }
 
   @Test
-  void anUpgradedGroupAcceptsUnboundCertificatesUntilTheyAreReissued() throws IOException {
+  void anUpgradedGroupAcceptsUnboundCertificatesUntilTheyAreReissued() throws Exception {
     Path certs = folder.resolve("certs");
     String shared = unpackWithOneCertificate(certs);
     try (Lab lab = up(TOPOLOGY + "tls: true")) {
@@ -201,6 +206,15 @@ class ReleasedDataTest {
                     .contains("bound to no host"));
       }
       until(() -> operator.run("config retire jpn --wait" + tls));
+
+      // As a client has it, or a host with an empty folder.
+      Path renewed = certs.resolve("host-use-h1.pem");
+      Path revocations = certs.resolve("reissued/revocations.pem");
+      X509Certificate unbound = new Pem(shared).certificates().getFirst();
+      Credentials told = CertificateFile.open(renewed, revocations, _ -> {}).current();
+      assertThatThrownBy(() -> told.vouchFor(unbound)).hasMessageContaining("revoked");
+      operator.run(reissue);
+      assertThat(Pem.read(revocations).revocations()).hasSize(1);
     }
   }
 

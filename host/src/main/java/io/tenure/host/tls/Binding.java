@@ -33,8 +33,12 @@ public final class Binding {
    */
   public record Order(@Nullable Boolean force) {}
 
-  /** A host, as {@code cluster/name}, and the addresses in its certificate. */
-  public record Unbound(String host, List<String> addresses) {}
+  /**
+   * A host, as {@code cluster/name}, and the addresses in its certificate.
+   *
+   * @param certificate in PEM; null or empty if a host is older than 0.5.1
+   */
+  public record Unbound(String host, List<String> addresses, @Nullable String certificate) {}
 
   /**
    * The answer.
@@ -64,6 +68,7 @@ public final class Binding {
                 Async.of(
                     CertificateNames.newBuilder()
                         .setBound(!guard.isUnbound())
+                        .setCertificate(guard.isUnbound() ? guard.certificate().text() : "")
                         .addAllAddresses(guard.names().addresses())
                         .build()));
     router.precede(
@@ -123,7 +128,11 @@ public final class Binding {
                             names.getBound()
                                 || found
                                     .unbound()
-                                    .add(new Unbound(host, names.getAddressesList()))),
+                                    .add(
+                                        new Unbound(
+                                            host,
+                                            names.getAddressesList(),
+                                            names.getCertificate()))),
                     _ -> Async.of(found.silent().add(host))));
       }
     }

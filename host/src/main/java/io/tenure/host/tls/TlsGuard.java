@@ -23,10 +23,12 @@ import io.tenure.host.net.Listener;
 import io.tenure.protocol.tls.CertificateFile;
 import io.tenure.protocol.tls.Credentials;
 import io.tenure.protocol.tls.Identity;
+import io.tenure.protocol.tls.Pem;
 import io.tenure.protocol.tls.TlsFailures;
 import io.tenure.protocol.wire.ErrorCode;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -104,6 +106,14 @@ public final class TlsGuard implements Guard {
 
   boolean isUnbound() {
     return names().host().isEmpty();
+  }
+
+  Pem certificate() {
+    try {
+      return Pem.of(file.current().certificate());
+    } catch (GeneralSecurityException readFromThatForm) {
+      throw new IllegalStateException(readFromThatForm);
+    }
   }
 
   HostNames names() {
