@@ -24,13 +24,14 @@ final class SlowLog {
     syncs = new Allowance();
   }
 
+  /** It names only the class: an id may name a person, and no erasure reaches a log. */
   void call(Top.Slow call) {
     if (call.excessMs() >= SLOW_CALL_MS && calls.take()) {
       log.accept(
           "slow call: %s of %s ended %s after %d ms, %d of them at stage %s%s"
               .formatted(
                   call.call(),
-                  Json.printable(call.object()),
+                  Json.printable(call.object().split("/", 2)[0]),
                   call.outcome(),
                   Math.round(call.totalMs()),
                   Math.round(call.stageMs()),

@@ -103,7 +103,8 @@ class SpotlightTest {
 
     assertThat(log)
         .hasSizeBetween(3, 5)
-        .allMatch(line -> line.contains("slow call: WRITE of \"bags/p\\n"));
+        .allMatch(
+            line -> line.contains("slow call: WRITE of \"bags\" ended") && !line.contains("\n"));
     assertThat(spotlight.top(HOUR_MS).slowest()).hasSize(Top.SHOWN);
     assertThat(spotlight.top(HOUR_MS).slowest().getFirst().object()).isEqualTo("bags/p\n12345");
   }
