@@ -122,7 +122,7 @@ void Call::attempt() {
 }
 
 void Call::refused(Failure why, const Attempt& attempt) {
-  last_ = std::move(why);
+  last_ = as_meant(std::move(why));
   if (last_.code() == UNKNOWN && !only_reads(kind_)) unsure_ = true;
   if (last_.code() == SESSION_EXPIRED) session_->end();
   if (last_.position() > attempt.position) {

@@ -35,6 +35,13 @@ bool failed_with(const Response& response, ErrorCode code) {
   return response.has_failure() && response.failure().code() == code;
 }
 
+Failure as_meant(Failure of_host) {
+  if (of_host.code() != INVALID ||
+      of_host.message().rfind("this host does not know the call", 0) != 0)
+    return of_host;
+  return failure(UNAVAILABLE, of_host.message() + "; stop it if it was removed or declared lost");
+}
+
 Failure after_unknown(Failure last) {
   if (last.code() != UNKNOWN) {
     const std::string code = ErrorCode_IsValid(last.code()) ? ErrorCode_Name(last.code()) : "this";

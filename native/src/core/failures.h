@@ -22,6 +22,9 @@ Response succeeded();
 
 bool failed_with(const Response& response, ErrorCode code);
 
+/// A call is sent only once its lease says that the cluster knows it. So a host that does not has
+/// left the cluster, and its word is no verdict.
+Failure as_meant(Failure of_host);
 /// A refusal says nothing about an earlier attempt that went unanswered.
 Failure after_unknown(Failure last);
 /// What a call is told that was not sent, because the repeat of an earlier write failed so.

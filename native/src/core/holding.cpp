@@ -181,7 +181,8 @@ void Holding::run(Order order) {
     end_call(order.reply, request.has_release() ? succeeded() : no_longer_owned(ownership_));
     return;
   }
-  if (unsettled_ && !request.has_release() && !request.has_delete_()) {
+  // An unknown write leaves in doubt the version that a delete may have to name.
+  if (unsettled_ && !request.has_release() && (!request.has_delete_() || saved_together_)) {
     settle_then_run(std::move(order));
     return;
   }
@@ -222,6 +223,7 @@ void Holding::settle_then_run(Order order) {
   }
   use(unsettled_, [this, order, write = unsettled_](const Response& verdict, const Failure& last) {
     if (verdict.has_failure()) {
+      if (order.request->has_delete_()) queued_.push_front(release_order([](const Response&) {}));
       end_call(order.reply, failed(behind_unknown_write(last)));
     } else {
       if (!settled_) settled_ = std::make_unique<Settled>(Settled{write, verdict});

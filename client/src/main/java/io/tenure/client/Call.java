@@ -196,7 +196,7 @@ abstract class Call {
       conclude(answer);
       return;
     }
-    last = answer.getFailure();
+    last = Failures.asMeant(answer.getFailure());
     unsure |= last.getCode() == ErrorCode.UNKNOWN && !onlyReads();
     if (last.getCode() == ErrorCode.SESSION_EXPIRED) {
       session.end();

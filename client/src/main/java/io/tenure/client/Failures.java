@@ -1,6 +1,7 @@
 package io.tenure.client;
 
 import com.google.protobuf.ByteString;
+import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Response;
@@ -38,6 +39,19 @@ final class Failures {
 
   static Failure tooLarge(ByteString state) {
     return of(ErrorCode.TOO_LARGE, "a state has at most 4 MiB, not " + state.size() + " B");
+  }
+
+  /**
+   * A call is sent only once its lease says that the cluster knows it. So a host that does not has
+   * left the cluster, and its word is no verdict.
+   */
+  static Failure asMeant(Failure ofHost) {
+    return ofHost.getCode() == ErrorCode.INVALID
+            && ofHost.getMessage().startsWith(Requests.UNKNOWN_CALL)
+        ? of(
+            ErrorCode.UNAVAILABLE,
+            ofHost.getMessage() + "; stop it if it was removed or declared lost")
+        : ofHost;
   }
 
   static boolean is(Response response, ErrorCode code) {

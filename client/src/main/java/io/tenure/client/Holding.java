@@ -217,8 +217,8 @@ public final class Holding {
 
   /** With {@code discard}, letters in the inbox go too. */
   public void delete(boolean discard, Callback<Empty> callback) {
-    enqueue(
-        releasingOnFailure(callback),
+    Consumer<Failure> refused = releasingOnFailure(callback);
+    Runnable send =
         () -> {
           Hold.Builder hold = proof.toBuilder().setDiscard(discard);
           if (savedTogether) {
@@ -226,6 +226,16 @@ public final class Holding {
           }
           new Parting(Request.newBuilder().setDelete(hold), callback.from(Response::getDone))
               .start();
+        };
+    // An unknown write leaves in doubt the version that must be named.
+    enqueue(
+        refused,
+        () -> {
+          if (savedTogether) {
+            afterSettling(refused, send);
+          } else {
+            send.run();
+          }
         });
   }
 

@@ -16,6 +16,9 @@ public final class Requests {
   /** A lease states this once every host of the group serves the calls of release 0.5.0. */
   public static final int LEVEL_OF_0_5 = 4;
 
+  /** How the refusal of a later release's call begins. Clients go by these words. */
+  public static final String UNKNOWN_CALL = "this host does not know the call";
+
   public static final String NOT_YET_0_5 =
       "this call begins once every host of the group runs release 0.5.0; `tenure status` shows"
           + " which do not";

@@ -29,7 +29,9 @@ import java.lang.annotation.Target;
 import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -166,6 +168,23 @@ abstract class TransferConformance extends Conformance {
     assertThat(client.ask("look inventory", other())).isEqualTo("ok 1 shield");
     assertThat(client.ask("write", other(), "more")).isEqualTo("ok 2");
     assertThat(client.ask("delete", id)).isEqualTo("ok");
+  }
+
+  @Case
+  void deletesAfterAnAtomicWriteThoughALaterWriteIsUnknown() {
+    createBoth();
+    assertThat(client.ask("write-all", id, "sword", other(), "shield")).isEqualTo("ok");
+    saveUnknown("write " + id + " axe");
+    assertThat(client.ask("delete", id)).isEqualTo("ok");
+
+    saveUnknown("write " + other() + " axe");
+    tap.filter(
+        call ->
+            call.request().hasWrite()
+                ? refuseForAMinute(call, ErrorCode.RULES_UNMET)
+                : call.response());
+    assertThat(client.ask("delete", other())).isEqualTo("error RULES_UNMET");
+    rival.activate("inventory", other(), Claim.WAIT).close();
   }
 
   @Case
@@ -384,6 +403,25 @@ abstract class TransferConformance extends Conformance {
                 : call.response());
     assertThat(client.ask("add inventory", id, "5")).isEqualTo("error UNKNOWN");
     assertThat(client.ask("look inventory", id)).isEqualTo("ok 4 20");
+  }
+
+  /** A host of 0.4.1 that has been removed may still run among the seeds. These are its words. */
+  @Case
+  void asksAgainWhenAHostDoesNotKnowACallThatItsClusterDoes() {
+    String tag = tagOfSaved("1");
+    var old =
+        Failure.newBuilder()
+            .setCode(ErrorCode.INVALID)
+            .setMessage("this host does not know the call in field [24]");
+    Set<Request.CallCase> met = ConcurrentHashMap.newKeySet();
+    tap.filter(
+        call ->
+            Requests.needsLevelOf05(call.request()) && met.add(call.request().getCallCase())
+                ? call.response().toBuilder().setFailure(old).build()
+                : call.response());
+    assertThat(client.ask(update(tag, "2"))).startsWith("ok 2 ");
+    assertThat(client.ask("claim-due inventory 0")).isEqualTo("ok");
+    assertThat(met).hasSize(2);
   }
 
   @Case

@@ -160,8 +160,7 @@ final class ClientConnection extends Framed {
     if (ping && !request.getUnknownFields().isEmpty()) {
       return new Refusal(
           ErrorCode.INVALID,
-          "this host does not know the call in field "
-              + request.getUnknownFields().asMap().keySet());
+          Requests.UNKNOWN_CALL + " in field " + request.getUnknownFields().asMap().keySet());
     }
     return null;
   }
