@@ -18,6 +18,7 @@ import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.work.Memory;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
@@ -220,7 +221,7 @@ final class Search {
     fence.check();
     if (!Announcements.isPrefetch(claim)) {
       parts.grants().admit(claim.getSession());
-      parts.grants().requireOpen(served, claim);
+      parts.grants().requireGrantable(served, claim);
     }
     var fetch =
         Fetch.newBuilder()
@@ -377,12 +378,16 @@ final class Search {
     return parts.ports().scheduler().nowNanos();
   }
 
-  /** The claim with what is left of its wait. */
+  /** The claim with what is left of its wait. A waiter has its age too, for a line that lost it. */
   private Activate claimNow() {
     if (hops == 0 || claim.getIfOwned() == IfOwned.FAIL) {
       return claim;
     }
     long spentMs = TimeUnit.NANOSECONDS.toMillis(nowNanos() - beganNanos);
-    return claim.toBuilder().setWaitMs((int) Math.max(1, claim.getWaitMs() - spentMs)).build();
+    var now = claim.toBuilder().setWaitMs((int) Math.max(1, claim.getWaitMs() - spentMs));
+    if (claim.getIfOwned() == IfOwned.WAIT && !Announcements.isPrefetch(claim)) {
+      now.setQueuedMs(Math.clamp(claim.getQueuedMs() + spentMs, 0, Limits.WAIT_MS));
+    }
+    return now.build();
   }
 }

@@ -98,14 +98,17 @@ public record Grants(
     }
   }
 
-  /**
-   * Refuses a claim that may not replace this head, as it is over, or its class closed meanwhile.
-   */
-  private void requireOpen(SeatRecord record, Head replaced, Activate claim) {
+  /** Refuses a claim that is over, or whose class has closed meanwhile. */
+  public void requireGrantable(ServedShard served, Activate claim) {
     if (!claim.getErase()) {
-      Closing.requireOpen(configView.objectClass(record.served().table()));
+      Closing.requireOpen(configView.objectClass(served.table()));
     }
-    requireOpen(record.served(), claim);
+    requireOpen(served, claim);
+  }
+
+  /** Refuses a claim that may not replace this head. */
+  private void requireOpen(SeatRecord record, Head replaced, Activate claim) {
+    requireGrantable(record.served(), claim);
     if (mayRepeatErasure(record.served(), claim)) {
       spareLaterObject(replaced);
     }

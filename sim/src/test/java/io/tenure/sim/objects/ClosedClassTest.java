@@ -2,6 +2,7 @@ package io.tenure.sim.objects;
 
 import static io.tenure.sim.objects.Exchanges.CLUSTER;
 import static io.tenure.sim.objects.Exchanges.RACK;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,6 +91,18 @@ class ClosedClassTest {
     close(false);
     assertThat(stage.get("c", RACK, "p")).isEqualTo("sword");
     stage.group.check();
+  }
+
+  @Test
+  void aDistantTakeThatIsUnderWayEvictsNobody() {
+    Hold deaf = stage.holdDeaf("a", RACK, "p");
+    Async<?> take = stage.client("b").activate(RACK, "p", Claim.TAKE);
+    stage.world.runFor(ofMillis(100));
+    close(true);
+
+    assertThat(stage.refusal(take)).isEqualTo(ErrorCode.INVALID);
+    stage.run(20);
+    assertThat(stage.raw("a", Stage.write(deaf, 1, "last")).hasWritten()).isTrue();
   }
 
   @Test
