@@ -83,6 +83,7 @@ final class HeadsTest {
             case LONG -> (Object) 3L;
             case BOOLEAN -> true;
             case ENUM -> field.getEnumType().findValueByNumber(2);
+            case MESSAGE -> OWNED;
             default -> ByteString.copyFromUtf8("x");
           };
       ByteString bytes =
