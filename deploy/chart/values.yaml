@@ -26,6 +26,8 @@ tls:
   secret: ""
   # Or any volume that gives each pod its own tls.crt, tls.key and ca.crt, as a CSI driver can.
   volume: {}
+  # Revocations and further authorities, in PEM. A change restarts no pod.
+  trust: ""
 # Do without TLS, in a network where anyone who can connect may do anything.
 insecure: false
 

@@ -11,6 +11,7 @@ import shutil
 import signal
 import ssl
 import subprocess
+import time
 import urllib.request
 from pathlib import Path
 from typing import Any
@@ -23,6 +24,10 @@ JDK = "/opt/java/openjdk"
 
 def sh(script: str) -> None:
     subprocess.run(["sh", "-ec", script], check=True)
+
+
+def first_process(container: subprocess.Popen[bytes]) -> int:
+    return int(subprocess.check_output(["pgrep", "--parent", str(container.pid)]))
 
 
 class Image:
@@ -133,23 +138,45 @@ class Pod:
             self._env[each["name"]] = fields[path] if path else self._expand(each["value"])
 
     def start(self) -> None:
+        self._space = self._network.attach(self.dns)
+        names = [each["name"] for each in self._spec["volumes"]]
+        self._volumes = {name: self._volume(name) for name in ["data", *names]}
+        self._sidecars = []
+        for each in self._spec.get("initContainers", []):
+            self._sidecars.append(self._run(each, each["command"]))
+            probe, end = each["startupProbe"]["exec"]["command"], time.monotonic() + 60
+            while self._run(each, probe).wait() != 0:
+                assert time.monotonic() < end, f"{each['name']} did not start"
+                time.sleep(0.1)
+        command = [*self._image.entrypoint, *map(self._expand, self._container["args"])]
+        self._process = self._run(self._container, command)
+
+    def _run(self, container: Json, command: list[str]) -> subprocess.Popen[bytes]:
         root, mounts = self._image.root, list[str]()
-        for mount in self._container["volumeMounts"]:
+        for mount in container["volumeMounts"]:
             target = Path(f"{root}{mount['mountPath']}")
             target.mkdir(parents=True, exist_ok=True)
             mode = "ro" if mount.get("readOnly") else "rw"
-            mounts.append(f"mount --bind -o {mode} {self._volume(mount['name'])} {target}")
-        command = [*self._image.entrypoint, *map(self._expand, self._container["args"])]
+            mounts.append(f"mount --bind -o {mode} {self._volumes[mount['name']]} {target}")
         script = f"""{"; ".join(mounts)}; mount -t proc proc {root}/proc
             mount -o remount,bind,ro {root}
             exec chroot --userspec={self._image.user} {root} {shlex.join(self._in_env(command))}"""
-        self._space = self._network.attach(self.dns)
         enter = ["nsenter", f"--net=/run/netns/{self._space}", "unshare", "--mount", "--pid"]
         with self.log.open("a") as log:
             os.chown(self.log, int(self._user), -1)
-            self._process = subprocess.Popen(
+            return subprocess.Popen(
                 [*enter, "--fork", "--kill-child", "sh", "-ec", script], stdout=log, stderr=log
             )
+
+    def keys_in_sight(self) -> dict[str, str]:
+        """The files that the host can read, of those that hold a key."""
+        mounted = (each["name"] for each in self._container["volumeMounts"])
+        files = (file for name in mounted for file in self._volumes[name].glob("*.pem"))
+        return {file.name: text for file in files if "PRIVATE KEY" in (text := file.read_text())}
+
+    def update_secret(self, files: dict[str, str]) -> None:
+        self._files = self._files | files
+        self._fill(self._volumes["keys"], files)
 
     def passes(self, probe: str) -> bool:
         """Like a kubelet, it has no certificate and checks none."""
@@ -169,19 +196,18 @@ class Pod:
 
     def pre_stop(self) -> subprocess.Popen[bytes]:
         command = self._container["lifecycle"]["preStop"]["exec"]["command"]
-        enter = ["nsenter", f"--target={self._first_process()}", "--mount", "--net", "--pid"]
+        enter = ["nsenter", f"--target={first_process(self._process)}", "--mount", "--net", "--pid"]
         user = [f"--setuid={self._user}", f"--setgid={self._group}"]
         return subprocess.Popen([*enter, "--root", "--wd", *user, *self._in_env(command)])
 
     def stop(self, how: signal.Signals) -> int:
-        os.kill(self._first_process(), how)
+        os.kill(first_process(self._process), how)
         status = self._process.wait(40)
+        for sidecar in self._sidecars:
+            os.kill(first_process(sidecar), how)
+            sidecar.wait(40)
         self._network.detach(self.dns, self._space)
         return status
-
-    def _first_process(self) -> int:
-        found = subprocess.check_output(["pgrep", "--parent", str(self._process.pid)])
-        return int(found)
 
     def _expand(self, text: str) -> str:
         return re.sub(r"\$\((\w+)\)", lambda name: self._env[name[1]], text)

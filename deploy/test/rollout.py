@@ -142,6 +142,14 @@ def the_last_host_of_a_zone_waits(crashed: Pod, last: Pod) -> None:
     assert hook.wait(90) == 0
 
 
+def a_host_sees_only_its_own_key_and_takes_up_the_next(pod: Pod) -> None:
+    (CERTS / f"host-eu-{pod.name}.pem").unlink()
+    renewed = {pod.name + ".pem": certificate(pod.name)}
+    pod.update_secret(renewed)
+    until("it has the new key", lambda: "Reloaded" in pod.log.read_text())
+    assert pod.keys_in_sight() == renewed
+
+
 def main() -> None:
     network = Network(SCRATCH / "hosts")
     image = Image(RELEASE, SCRATCH / "image", network.names)
@@ -165,6 +173,7 @@ def main() -> None:
         found(eu, us)
         player = Player(eu)
         player.start()
+        a_host_sees_only_its_own_key_and_takes_up_the_next(eu[1])
         the_last_host_of_a_zone_waits(eu[0], eu[3])
         for pod in reversed(eu):
             replace(pod)

@@ -6,3 +6,4 @@ metadata:
 data:
   host.yaml: |
     {{- include "tenure.hostFile" . | nindent 4 }}
+  trust.pem: {{ .Values.tls.trust | default "" | quote }}

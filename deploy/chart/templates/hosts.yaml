@@ -3,6 +3,8 @@
 {{- fail "before Kubernetes 1.35 a pod is not told its zone; upgrade, or set rackFrom: node" }}
 {{- end }}
 {{- $scheme := ternary "HTTP" "HTTPS" .Values.insecure }}
+{{- $image := printf "%s:%v" .Values.image.repository (.Values.image.tag | default .Chart.AppVersion) }}
+{{- $sharedSecret := not (or .Values.insecure .Values.tls.volume) }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -55,9 +57,45 @@ spec:
         - name: {{ quote . }}
         {{- end }}
       {{- end }}
+      {{- if $sharedSecret }}
+      # The secret has every pod's key, so the host sees only a copy of its own. A subPath would
+      # never be renewed.
+      initContainers:
+        - name: key
+          image: {{ $image | quote }}
+          restartPolicy: Always
+          command:
+            - sh
+            - -c
+            - |
+              trap exit TERM
+              umask 077
+              while :; do
+                cmp -s "/keys/$POD.pem" "/own/$POD.pem" ||
+                  { cat "/keys/$POD.pem" >/own/next && mv /own/next "/own/$POD.pem"; }
+                sleep 2
+              done
+          env:
+            - name: POD
+              valueFrom: { fieldRef: { fieldPath: metadata.name } }
+          startupProbe:
+            exec: { command: [sh, -c, 'test -s "/own/$POD.pem"'] }
+            periodSeconds: 1
+            failureThreshold: 60
+          resources:
+            requests: { cpu: 10m, memory: 32Mi }
+            limits: { memory: 32Mi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: keys, mountPath: /keys, readOnly: true }
+            - { name: tls, mountPath: /own }
+      {{- end }}
       containers:
         - name: host
-          image: "{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}"
+          image: {{ $image | quote }}
           args:
             - host
             - /etc/tenure/config/host.yaml
@@ -82,6 +120,7 @@ spec:
             - { name: TENURE_HOST, value: "$(POD).{{ include "tenure.domain" . }}:7480" }
             {{- if not .Values.insecure }}
             - { name: TENURE_TLS, value: {{ include "tenure.tls" . | quote }} }
+            - { name: TENURE_TRUST, value: /etc/tenure/config/trust.pem }
             {{- end }}
           ports:
             - { name: hosts, containerPort: 7400 }
@@ -140,6 +179,8 @@ spec:
           {{- with .Values.tls.volume }}
           {{- toYaml . | nindent 10 }}
           {{- else }}
+          emptyDir: { medium: Memory }
+        - name: keys
           secret:
             secretName: {{ .Values.tls.secret | default (printf "%s-hosts" .Release.Name) }}
             defaultMode: 288 # 0440
