@@ -9,8 +9,10 @@
 | Not taken | Why |
 |---|---|
 | `group` in the body | A look has none, and hosts of 0.5.0 refuse an unknown key, so no caller could add it before the upgrade |
-| Require it of operators' calls too | The status is where the id is learned, and the commands of 0.4.1 and 0.5.0 must work during an upgrade. A command takes the id from the host that it calls, which would prove nothing |
+| Require it of operators' calls too | The status is where the id is learned, and older commands must still be able to operate a group during its upgrade. A command takes the id from the host that it calls, which would prove nothing |
 
-**Cost.** Such callers must add the parameter before hosts are upgraded.
+**Cost.** Such callers must add the parameter before hosts are upgraded. That includes `object write` of 0.5.0's command.
+
+A tester then found that the parameter undid [the guard of the id `.`](../clients/dot-ids-leave-the-path.md), which goes by a call's having none. `Call` now keeps the group apart from a route's own parameters.
 
 **Tests.** `SessionlessCallsTest`, and `OpenApiTest.aCallWithNoSessionIsServedOnlyInTheGroupThatItNames`.

@@ -151,6 +151,9 @@ class OpenApiTest {
 
     assertThatThrownBy(() -> group.client(0).get(path, JsonNode.class))
         .hasMessageContaining("percent-encode");
+    String inItsGroup = path + "?group=" + group.client(0).group();
+    assertThatThrownBy(() -> group.client(0).get(inItsGroup, JsonNode.class))
+        .hasMessageContaining("percent-encode");
     assertThat(group.client(0).get(path + "?state=false", JsonNode.class).get("id").asString())
         .isEqualTo("look");
   }

@@ -45,7 +45,7 @@ record GameCalls(Gateway gateway) {
       throw new Refusal(
           ErrorCode.INVALID,
           "a caller without TLS must name its group, as an address may pass to another's host."
-              + " Add ?group=ID to the path, with the id that `tenure status` shows");
+              + " Add ?group=ID to the path, with the id that `tenure status` shows. The `tenure` command does so from 0.5.1");
     }
   }
 
