@@ -111,10 +111,14 @@ public final class Waiters {
     // One that will be turned away may have a free object, but must not press an owner.
     IfOwned first =
         Announcements.isPrefetch(claim) || hasRoom(name, claim) ? claim.getIfOwned() : IfOwned.FAIL;
+    // A place that is kept during the try came with the object, which the try may just have missed.
+    boolean hadPlace = placeOf(name, claim) != null;
     return Async.attempt(() -> attempt.run(first, false))
         .handle(
             value -> {
-              vacate(name, claim);
+              if (hadPlace) {
+                vacate(name, claim);
+              }
               return Async.of(value);
             },
             refusal -> {
@@ -188,9 +192,12 @@ public final class Waiters {
     Line line = lines.computeIfAbsent(new Name(served.table(), seat, claim.getId()), Line::new);
     int at = 0;
     for (Activate claimant : following) {
-      if (line.placeOf(claimant) == null) {
+      Waiter<?> early = line.placeOf(claimant);
+      if (early == null) {
         line.waiters.add(at++, keptPlace(line, claimant));
         waiting++;
+      } else {
+        at = Math.max(at, line.waiters.indexOf(early) + 1);
       }
     }
   }
@@ -238,11 +245,15 @@ public final class Waiters {
 
   /** The claim is over, so a place that was kept for it goes to the next. */
   private void vacate(Name name, Activate claim) {
-    Line line = lines.get(name);
-    Waiter<?> kept = line == null ? null : line.placeOf(claim);
+    Waiter<?> kept = placeOf(name, claim);
     if (kept != null && kept.away) {
       kept.lapse();
     }
+  }
+
+  private @Nullable Waiter<?> placeOf(Name name, Activate claim) {
+    Line line = lines.isEmpty() ? null : lines.get(name);
+    return line == null ? null : line.placeOf(claim);
   }
 
   private boolean hasRoom(Name name, Activate claim) {
