@@ -541,13 +541,14 @@ class RepeatTest {
     Rig.Sent first = rig.next(ACTIVATE);
     first.refuse(ErrorCode.UNKNOWN);
     rig.next(ACTIVATE).refuse(ErrorCode.STRANDED);
-    assertThat(result.code).isEqualTo(ErrorCode.UNKNOWN);
+    assertThat(result.code).as("until the withdrawal has shown what it did").isNull();
     Rig.Sent undo = rig.next(ACTIVATE);
     Activate asked = undo.request().getActivate();
     assertThat(asked.getRequest()).isEqualTo(first.request().getActivate().getRequest());
     assertThat(asked.getCreate()).isFalse();
     assertThat(asked.getWithdraw()).isTrue();
     undo.grant(4);
+    assertThat(result.code).isEqualTo(ErrorCode.UNKNOWN);
     assertThat(rig.next(RELEASE).request().getRelease().getEpoch()).isEqualTo(4);
   }
 
