@@ -56,4 +56,6 @@ On four real hosts, after three had been killed in turn, 32 of 32 late copies we
 That costs an undated grant of such a session one notice to the leader, gathered with others, and a dated one nothing. The notice is only in memory: when the tester killed the leader first, none of 50 was listed, and those wait for a rival's claim as before.
 Committing each would put every activation over HTTP into the controller's log. The stored withdrawals stay, since they alone keep a withdrawn claim from leaving an empty object.
 
+The manual's example now sends its position, so a caller that copies it is dated. Requiring one from a new API level was weighed again and not built: a level tells a caller what hosts can do, and an HTTP caller never says which it was written for.
+
 **Tests.** `LateClaimTest`, `LateCopiesTest`, `LabTest.refusesAClaimThatIsOlderThanItsPrimary`, and `datesEachClaim…` in the conformance suite.

@@ -13,4 +13,6 @@ A lower cap for each name would break a fleet that shares one certificate, and e
 
 **What is left.** A name that already has 20,000 gets no more while another fills the rest. Handshakes have no limit.
 
+A cap that an operator sets for a name would add nothing to that. The reserve already spares other names with no setting, and within one name no cap can help. Take a fleet of a thousand servers, and one thief with their key who opens a thousand sessions: a host sees the same certificate and the same calls. For the same reason it cannot tell which of them may take an object. A certificate for each server, [limited](../../../docs/security.md#roles) to its classes, is what tells them apart.
+
 **Test.** `CrowdTest.oneCertificate…`.
