@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Meets every object of a class once, on a live group. It reads one range of hashes from all the
@@ -38,6 +39,7 @@ public final class Census {
   private final Consumer<ObjectInfo> found;
   private Consumer<ObjectInfo> tombstones = _ -> {};
   private Consumer<String> unsettled = id -> lookUp(id, this::handOut);
+  private @Nullable Consumer<String> scattered;
   private boolean onlyErasures;
   private final Set<String> stranded = ConcurrentHashMap.newKeySet();
   private final Map<Pages.Source, String> unreachable = new ConcurrentHashMap<>();
@@ -84,6 +86,15 @@ public final class Census {
     census.unsettled = ids::add;
     census.run(_ -> {});
     return ids;
+  }
+
+  /** Hands out, from several threads, each id that is not just one seat's settled record. */
+  static void scattered(
+      HostClient host, String className, Consumer<String> progress, Consumer<String> each) {
+    var census = new Census(host, className, false, _ -> {});
+    census.scattered = each;
+    census.unsettled = _ -> {};
+    census.run(progress);
   }
 
   /** One id's object or tombstone, as a listing has it. Empty if it has neither, or is lost. */
@@ -202,10 +213,10 @@ public final class Census {
     Set<String> named = ConcurrentHashMap.newKeySet();
     Consumer<ObjectInfo> sort =
         object -> {
-          if (object.home() == null) {
-            named.add(object.id());
-          } else if (seen.add(object.id()) || onlyErasures) {
+          if (object.home() != null && (seen.add(object.id()) || onlyErasures)) {
             handOut(object);
+          } else {
+            named.add(object.id());
           }
         };
     Pages.Sources sources = sources();
@@ -219,6 +230,9 @@ public final class Census {
       }
       sources = sources();
     } while (!sources.stamp().equals(stamp));
+    if (scattered != null) {
+      sideBySide(named, scattered);
+    }
     named.removeAll(seen);
     sideBySide(named, unsettled);
   }

@@ -19,6 +19,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       ObjectCommand.Show.class,
       ObjectCommand.Listing.class,
+      RivalsCommand.class,
       EditCommands.Write.class,
       EditCommands.Delete.class
     })

@@ -8,6 +8,7 @@ import io.tenure.cli.HostClient;
 import io.tenure.core.backup.Source;
 import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.catalog.Pages;
+import io.tenure.core.catalog.Rivals;
 import io.tenure.core.wire.CutPage;
 import io.tenure.core.wire.CutPages;
 import io.tenure.core.wire.CutRecord;
@@ -73,6 +74,42 @@ class WholeAnswersTest {
                 : page());
 
     assertThat(Ran.at(url, "object", "list", "c").out().lines()).containsExactly("p  heir  1");
+  }
+
+  @Test
+  void anIdThatTwoClustersHoldOrThatHasMovedIsAskedForItsRivals() {
+    on(
+        "/v1/catalog/c",
+        _ -> new Pages.Sources("2.0", 1, List.of(HEIR, RETIRED), List.of(), List.of()));
+    on(
+        "/v1/catalog/c/page",
+        asked ->
+            asked.contains("seat=1")
+                ? page(held("alone", "heir"), held("twice", "heir"), held("moved", "heir"))
+                : page(held("twice", "retired"), name("moved")));
+    on("/v1/catalog/c/rivals/twice", _ -> rivals("twice", false));
+    on("/v1/catalog/c/rivals/moved", _ -> rivals("moved", true));
+
+    Ran ran = Ran.at(url, "object", "rivals", "c");
+
+    assertThat(ran.out().lines())
+        .containsExactlyInAnyOrder(
+            "twice  heir  1  held",
+            "twice  retired  1  held",
+            "moved  heir  1  held",
+            "moved  retired  1  set aside");
+    assertThat(ran.status()).isZero();
+  }
+
+  private static Rivals.Found rivals(String id, boolean setAside) {
+    return new Rivals.Found(
+        List.of(
+            new Rivals.Rival(false, held(id, "heir")),
+            new Rivals.Rival(setAside, held(id, "retired"))));
+  }
+
+  private static ObjectInfo held(String id, String home) {
+    return new ObjectInfo(id, false, home, null, "1", 1, null, null, null, null, null);
   }
 
   @Test
