@@ -11,6 +11,7 @@ import io.tenure.core.wire.CertificateInquiry;
 import io.tenure.core.wire.CertificateNames;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
+import io.tenure.host.status.AllClusters;
 import io.tenure.host.status.Reporter;
 import io.tenure.host.status.Status;
 import io.tenure.protocol.wire.ErrorCode;
@@ -90,7 +91,7 @@ public final class Binding {
             (call, order) ->
                 reporter
                     .status()
-                    .then(binding::survey)
+                    .then(status -> reporter.allClusters().then(all -> binding.survey(all, status)))
                     .then(
                         found ->
                             binding.end(
@@ -99,7 +100,7 @@ public final class Binding {
             "bindCertificates", Survey.class, "Refuses unbound certificates, once no host has one");
   }
 
-  private Async<Survey> survey(Status status) {
+  private Async<Survey> survey(AllClusters all, Status status) {
     var found =
         new Survey(
             node.group().configuration().getBoundCertificates(),
@@ -109,7 +110,7 @@ public final class Binding {
       return Async.of(found);
     }
     var answers = new ArrayList<Async<Boolean>>();
-    for (Status.Cluster cluster : status.clusters()) {
+    for (AllClusters.Entry cluster : all.clusters()) {
       if (cluster.hosts().isEmpty() && isNeeded(cluster, status)) {
         found.silent().add(cluster.name());
       }
@@ -139,11 +140,14 @@ public final class Binding {
     return Async.all(answers).map(_ -> found);
   }
 
-  /** A retired cluster that has not handed everything over must be able to return. */
-  private static boolean isNeeded(Status.Cluster cluster, Status status) {
-    return cluster.state().equals("joined")
-        || (cluster.state().equals("retired")
-            && !status.safeToSwitchOff().contains(cluster.name()));
+  /** A spare must be able to join, and a retired cluster to return while it has objects. */
+  private static boolean isNeeded(AllClusters.Entry cluster, Status status) {
+    return cluster.leftIn() == 0
+        || (!status.safeToSwitchOff().contains(cluster.name())
+            && status.clusters().stream()
+                .anyMatch(
+                    shown ->
+                        shown.name().equals(cluster.name()) && shown.state().equals("retired")));
   }
 
   private Async<Survey> end(Survey found, boolean force, String author) {
