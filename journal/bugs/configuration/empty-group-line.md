@@ -8,4 +8,6 @@
 
 **Fix.** It is refused, with its line. So is a cluster's `hosts`, `shards`, `retired` or `heir` with no value: an empty `retired` would add a cluster back.
 
+**A mistake on the way.** The check first read the file again, so a sound one from a pipe was refused. A model tester found it (`GroupFileTest`).
+
 **Test.** `GroupApplyTest.aRefusedFileChangesNothing…` and `aBadFileIsRefusedWithItsCause`.

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The clusters and classes that are wanted, as docs/configuration.md describes.
@@ -61,8 +62,9 @@ record GroupFile(
   }
 
   static GroupFile read(Path file) {
-    GroupFile read = StrictFile.read(file, GroupFile.class);
-    read.check(file);
+    String text = StrictFile.text(file);
+    GroupFile read = StrictFile.read(file, text, GroupFile.class);
+    read.check(file, StrictFile.read(file, text, JsonNode.class));
     return read;
   }
 
@@ -97,11 +99,11 @@ record GroupFile(
     return clients;
   }
 
-  private void check(Path file) {
-    StrictFile.requireValue(file, "group");
+  private void check(Path file, JsonNode contents) {
+    StrictFile.requireValue(file, contents, "group");
     for (String name : clusters.keySet()) {
       for (String key : List.of("hosts", "shards", "retired", "heir")) {
-        StrictFile.requireValue(file, "clusters", name, key);
+        StrictFile.requireValue(file, contents, "clusters", name, key);
       }
     }
     List<String> staying = staying();

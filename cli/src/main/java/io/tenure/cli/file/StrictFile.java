@@ -56,7 +56,12 @@ public final class StrictFile {
   private StrictFile() {}
 
   public static <T> T read(Path file, Class<T> type) {
-    byte[] text = text(file).getBytes(StandardCharsets.UTF_8);
+    return read(file, text(file), type);
+  }
+
+  /** From the file's {@link #text}, which a pipe gives only once. */
+  public static <T> T read(Path file, String contents, Class<T> type) {
+    byte[] text = contents.getBytes(StandardCharsets.UTF_8);
     try {
       return Json.bind(mapperFor(file), text, type);
     } catch (JacksonException first) {
@@ -71,8 +76,8 @@ public final class StrictFile {
    * Refuses the key at this path if it is there with no value. A template's unset variable leaves
    * one, and {@link #read} takes it for a key that was left out on purpose.
    */
-  public static void requireValue(Path file, String... path) {
-    JsonNode value = read(file, JsonNode.class);
+  public static void requireValue(Path file, JsonNode contents, String... path) {
+    JsonNode value = contents;
     for (String key : path) {
       value = value.path(key);
     }
