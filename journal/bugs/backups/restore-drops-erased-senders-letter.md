@@ -15,7 +15,9 @@
 | Look for later arrivals from erased senders | It reads the whole archive after the moment, and cannot tell which were sent before it |
 | Keep the sender's rows without their states | An erasure would no longer be checked by finding no row |
 
-**Cost.** A look-up for each sender of a waiting letter, twice, and one more era. `history erase` reads each object's rows once more.
+**A mistake on the way.** At first a damaged file stopped the erasure at that note, with one object deleted and none listed. A model tester found it. The note is now tried again once the hosts are clean (`ErasureTest.aDamagedFileKeeps…`).
+
+**Cost.** A look-up for each sender of a waiting letter, twice, and one more era. `history erase` reads each object's rows once more: 100 names over 34 files took 21 s, against 15 s, in one run each on shared cores.
 
 **What is left.** Nothing was noted by earlier releases, nor of rows that had yet to reach the archive at the erasure.
 

@@ -120,13 +120,17 @@ final class EraseCommand implements Callable<Integer> {
     Pending.begin(out::progress, () -> named.post("/v1/archive/erasures", list, Map.class));
     var erased = new ArrayList<PurgeRoutes.Erased>();
     var refused = new ArrayList<String>();
+    var unnoted = new ArrayList<ObjectName>();
     for (ObjectName object : objects) {
       // With one deadline, a long list would run out of time at the same name in every run.
       patience.restart();
       try (var visit = new Visit(named, object)) {
         Visit.Reach reach = visit.erase();
-        new UnsentLetters(archive)
-            .note(object.className(), object.id(), System.currentTimeMillis());
+        try {
+          noteLetters(archive, object);
+        } catch (IOException unread) {
+          unnoted.add(object); // That must not keep any state on the hosts.
+        }
         // An id with no object may have yet to be minted, and must then keep its history.
         boolean found = reach.generation() != Erasures.EVERY_GENERATION;
         archive.noteErased(object.className(), object.id(), found ? reach : new Visit.Reach(0, 0));
@@ -140,6 +144,9 @@ final class EraseCommand implements Callable<Integer> {
     int hosts;
     try {
       hosts = removeStates(named, archive, erased, refused);
+      for (ObjectName object : unnoted) {
+        noteLetters(archive, object);
+      }
       for (var each : ids.entrySet()) {
         new Upkeep(archive).scrub(each.getKey(), each.getValue());
       }
@@ -164,6 +171,10 @@ final class EraseCommand implements Callable<Integer> {
             "%d objects are erased from %d hosts and the archive. Backups and exports that you keep still have them, so give every restore this --archive"
                 .formatted(objects.size(), hosts));
     return 0;
+  }
+
+  private static void noteLetters(Archive archive, ObjectName object) throws IOException {
+    new UnsentLetters(archive).note(object.className(), object.id(), System.currentTimeMillis());
   }
 
   /** Gives the number of hosts. An id that has been minted meanwhile moves to the refused. */

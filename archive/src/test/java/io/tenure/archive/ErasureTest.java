@@ -257,6 +257,25 @@ class ErasureTest {
   }
 
   @Test
+  void aDamagedFileKeepsNoObjectFromBeingDeletedAndListed() throws IOException {
+    Path topology = Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY);
+    try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
+      create(lab, "ann", "bob");
+      String host = " --host " + lab.host("use/h1").http();
+      Path place = folder.resolve("archive");
+      var archive = Archive.openOrMake(place.toString(), lab.host("use/h1").client().group());
+      Path series = Files.createDirectories(place.resolve("changes/inventory/use"));
+      Files.writeString(series.resolve("1-1.0.parquet"), "these bytes are no file of changes");
+
+      assertThat(run(1, "history erase inventory/ann inventory/bob --archive " + place + host))
+          .contains("is damaged");
+
+      assertThat(archive.erasures().named()).hasSize(2);
+      assertThat(run(1, "object show inventory/bob" + host)).contains("NOT_FOUND");
+    }
+  }
+
+  @Test
   void aFrozenHostIsNotAwaitedPastTheTimeout() throws IOException {
     try (var frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String options = " --archive %s --host 127.0.0.1:%d".formatted(folder, frozen.getLocalPort());

@@ -109,16 +109,17 @@ public final class Erasures implements Erased {
     var all = new ArrayList<Restores.Erasure>();
     for (Bucket.Item item : bucket.list(FOLDER)) {
       Matcher at = FILE.matcher(item.name());
-      // With generation zero it found nothing to erase.
-      if (at.matches() && item.bytes() > 0 && Erasure.of(at).generation() > 0) {
+      if (at.matches() && item.bytes() > 0) {
         String[] name = new String(bucket.read(item), StandardCharsets.UTF_8).split("/", 2);
         if (name.length < 2 || !hash(archive, name[0], name[1]).equals(at.group(1))) {
           throw new DamagedFile(item.name(), "it does not hold the name that it is of");
         }
         Erasure erasure = Erasure.of(at);
+        // With generation zero it found a minted id gone, and an older copy may be from before
+        // that.
+        long generation = erasure.generation() == 0 ? EVERY_GENERATION : erasure.generation();
         all.add(
-            new Restores.Erasure(
-                name[0], name[1], Epochs.eraOf(erasure.generation()), erasure.mark() + 1));
+            new Restores.Erasure(name[0], name[1], Epochs.eraOf(generation), erasure.mark() + 1));
       }
     }
     return all;

@@ -32,7 +32,7 @@ public record UnsentLetters(Archive archive) {
 
   private record Outbox(long timeMs, List<Outbound> letters) {}
 
-  /** Once the object is deleted, and before the archive lists it, which hides its rows. */
+  /** Once the object is deleted. After the archive has listed it, any merge drops its rows. */
   public void note(String className, String id, long nowMs) throws IOException {
     List<Wait> waits = waitsIn(Archive.steadily(() -> outboxes(className, id)), nowMs);
     if (!waits.isEmpty()) {

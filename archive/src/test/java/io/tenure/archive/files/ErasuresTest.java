@@ -49,11 +49,13 @@ class ErasuresTest {
   void theListGivesTheNamesErasAndMarksOfWhatWasErased(@TempDir Path folder) throws IOException {
     Bucket bucket = Bucket.at(folder.toString());
     Erasures.add(bucket, 1, "inventory", "a/b", new Visit.Reach(Epochs.generationOfEra(3), 5));
-    Erasures.add(bucket, 1, "inventory", "unminted", new Visit.Reach(0, 0));
+    Erasures.add(bucket, 1, "inventory", "~gone", new Visit.Reach(0, 0));
     bucket.create("erased/abc-1-2-3", new byte[0]);
 
     assertThat(new Erasures(bucket, 1, "group").named())
-        .containsExactly(new Restores.Erasure("inventory", "a/b", 3, 6));
+        .containsExactlyInAnyOrder(
+            new Restores.Erasure("inventory", "a/b", 3, 6),
+            new Restores.Erasure("inventory", "~gone", 511, 1));
   }
 
   private static Fate fateOf(Erasures erasures, String id, long mark, long savedMs) {

@@ -100,7 +100,7 @@ final class RecoverCommand implements Runnable {
       names = "--archive",
       paramLabel = "PLACE",
       description =
-          "An archive that was not put back. With --put-back, take that era from it. With --keep-older, keep no object that it lists as erased.")
+          "An archive that was not put back. With --put-back, take that era from it. With --keep-older, keep no object that it lists as erased; the default is then TENURE_ARCHIVE.")
   @Nullable String archive;
 
   @Option(
@@ -244,8 +244,9 @@ final class RecoverCommand implements Runnable {
   }
 
   private void keepOlder() {
-    if (archive != null) {
-      ErasureReminder.send(host.client(), archive, out::progress);
+    String place = archive != null ? archive : System.getenv("TENURE_ARCHIVE");
+    if (place != null) {
+      ErasureReminder.send(host.client(), place, out::progress);
     }
     ClusterRoutes.Kept kept =
         host.client()
@@ -335,7 +336,7 @@ final class RecoverCommand implements Runnable {
     return (done.rebuild() ? "Rebuilt the controller from " + done.source() + ".\n" : "")
         + "Declared lost: %s\n`tenure status` shows the repair.".formatted(list(done.lost()))
         + (putBack
-            ? "\nObjects stay refused. Once `tenure status` lists lost shards, run `tenure cluster recover --keep-older`."
+            ? "\nObjects stay refused. Once `tenure status` lists lost shards, run `tenure cluster recover --keep-older`, with --archive if `history erase` has been used."
             : "")
         + (rebuild && !lose.isEmpty() && !(switchedOff && unchanged)
             ? "\nObjects stay refused, as a question is unanswered. In half a minute, `tenure cluster recover` shows the ways on."

@@ -23,7 +23,8 @@ public final class ErasureReminder {
     Erased list = ErasureOptions.read(place);
     if (!list.group().equals(host.group())) {
       throw CommandFailure.badInput(
-          "the archive is of group %s, and the host of %s".formatted(list.group(), host.group()));
+          "the archive is of group %s, and the host of %s; name another, by --archive or TENURE_ARCHIVE"
+              .formatted(list.group(), host.group()));
     }
     List<Restores.Erasure> named;
     try {
