@@ -202,7 +202,7 @@ final class ColdStart {
             : evidence == NO_EVIDENCE
                 ? "have rebooted or moved, and nothing shows that their disks are the latest"
                 : "have rebooted, and " + Witnesses.of(parts).awaited(inquiry.vouching);
-    return ("most voters of %1$s %2$s. If %1$s has the very disks that it last ran on, run `tenure"
+    return ("half or more of the voters of %1$s %2$s. If %1$s has the very disks that it last ran on, run `tenure"
             + " cluster recover --current` there; if they were put back, `--put-back`")
         .formatted(parts.ports().self().cluster(), why);
   }

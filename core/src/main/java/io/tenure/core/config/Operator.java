@@ -119,6 +119,19 @@ public final class Operator {
         .map(survey -> (seat, type) -> survey.saves(seat.getClusterId(), type.getTable()));
   }
 
+  /** Each other joined cluster that does not serve just now, and why, as a sentence's clause. */
+  public Async<List<String>> idleOthers() {
+    return surveyor
+        .survey(List.of())
+        .map(
+            survey ->
+                Seats.joined(survey.configuration()).stream()
+                    .filter(seat -> seat.getClusterId() != parts.clusterId())
+                    .filter(seat -> !survey.serves(seat.getClusterId()))
+                    .map(seat -> seat.getCluster() + " " + survey.whyIdle(seat.getClusterId()))
+                    .toList());
+  }
+
   private Async<Done> admit(ChangeRequest request) {
     if (request.comment().length() > MAX_COMMENT) {
       throw new Refusal(ErrorCode.INVALID, "a comment has at most " + MAX_COMMENT + " characters");

@@ -232,6 +232,16 @@ public abstract sealed class Controller implements VoterContacts permits Cluster
     return identity.declaredCurrentAfter();
   }
 
+  /** Whether this host's folder lacks what it had synced in this boot, and is not yet confirmed. */
+  public boolean diskWasPutBack() {
+    return identity.wasPutBack();
+  }
+
+  /** Whether this host's folder was copied, and it has not been admitted since. */
+  public boolean diskIsCopy() {
+    return identity.isCopy();
+  }
+
   /** Whether this host's disk has been known to be its latest since its machine booted. */
   public boolean hasConfirmedDisk() {
     return identity.evidence().compareTo(DiskEvidence.SAME_BOOT) >= 0;

@@ -1,14 +1,12 @@
 package io.tenure.core.layout;
 
 import io.tenure.core.config.GroupMember;
-import io.tenure.core.config.GroupStatus;
 import io.tenure.core.controller.RebuildFacts;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.protocol.wire.ErrorCode;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -24,27 +22,21 @@ public record GiveUpGuard(
     BooleanSupplier reopening) {
 
   /**
-   * Refuses a gathering while a joined cluster is dark. The rebuilt cluster would serve nothing
-   * without that one's answers, and by abstaining it could cost the others their standing.
+   * Refuses a gathering while a joined cluster is dark or waits. The rebuilt cluster would serve
+   * nothing without that one's answers, and by abstaining it could cost the others their standing.
    */
   public Async<Done> requireGroupInReach() {
     return group
         .operator()
-        .status()
+        .idleOthers()
         .map(
-            status -> {
-              List<String> dark =
-                  status.clusters().stream()
-                      .filter(other -> other.dark() && other.state().equals("joined"))
-                      .map(GroupStatus.Cluster::name)
-                      .filter(name -> !name.equals(cluster))
-                      .toList();
-              if (!dark.isEmpty()) {
+            idle -> {
+              if (!idle.isEmpty()) {
                 throw new Refusal(
                     ErrorCode.CONFLICT,
-                    ("nothing was changed: gathering needs every joined cluster, and without %s it could stop the whole group."
-                            + " First bring back what is dark, or `tenure config retire` it")
-                        .formatted(String.join(", ", dark)));
+                    ("nothing was changed: gathering needs every joined cluster, or it could stop the whole group, and %s."
+                            + " First bring back what is dark or waits, or `tenure config retire` it")
+                        .formatted(String.join("; ", idle)));
               }
               return Done.DONE;
             });

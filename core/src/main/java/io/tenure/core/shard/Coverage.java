@@ -109,15 +109,16 @@ public final class Coverage {
 
   /**
    * Where nothing is {@link #unheard}, in a log that goes on from this one by that history. Having
-   * been a member, it has all that its own last term acknowledged. A disk in doubt may have lost
-   * its last write, but a record's vouch is a later write than the record's. One that has committed
-   * nothing could be of any log, unless the history names its term.
+   * been a member, it has all that its own last term acknowledged, unless it was put back. A disk
+   * in doubt may have lost its last write, but a record's vouch is a later write than the record's.
+   * One that has committed nothing could be of any log, unless the history names its term.
    *
    * @param agreed how far the two logs are the same
    */
   Ranges heardOf(History theirs, long agreed, long committed) {
     boolean hasItsTerm =
         (replica.disk().committed() > 0 || theirs.has(replica.term()))
+            && !replica.vouch().mayBeOlder()
             && (!replica.inDoubt() || replica.vouch().unvouchedFrom() > 0);
     return Ranges.NONE
         .plus(0, committed)

@@ -28,6 +28,11 @@ public final class Replicas {
     }
   }
 
+  /** See {@link Vouch#doubtItsAge}. */
+  public void doubtTheirAge(boolean surely) {
+    all().forEach(each -> each.vouch().doubtItsAge(surely));
+  }
+
   /** Those in which this disk cannot tell whether its last records were acknowledged. */
   public List<Integer> unsureTables() {
     return all().stream()

@@ -13,11 +13,13 @@ public final class Vouch {
   private final Replica replica;
   private long unvouchedFrom;
   private boolean mayBeLost;
+  private boolean mayBeOlder;
 
   Vouch(Replica replica, ReplicaMeta meta) {
     this.replica = replica;
     unvouchedFrom = meta.getUnvouchedFrom();
     mayBeLost = meta.getMayLackWord();
+    mayBeOlder = meta.getMayBeOlder();
   }
 
   /** No whole record from here on has committed with this member; 0 if that is not known. */
@@ -45,10 +47,27 @@ public final class Vouch {
     }
   }
 
+  /** Whether the replica may lack any part of what it acknowledged in its last term. */
+  boolean mayBeOlder() {
+    return mayBeOlder;
+  }
+
+  /**
+   * The folder may be from an earlier time. This lasts until a new term shows what it lacks.
+   *
+   * @param surely it is known to lack writes, which no operator's word can undo
+   */
+  void doubtItsAge(boolean surely) {
+    mayBeOlder = true;
+    mayBeLost |= surely;
+    replica.save();
+  }
+
   /** For a new term, whose start is saved next. */
   void startAt(long position) {
     unvouchedFrom = position;
     mayBeLost = false;
+    mayBeOlder = false;
   }
 
   /**
@@ -79,6 +98,6 @@ public final class Vouch {
   }
 
   void addTo(ReplicaMeta.Builder meta) {
-    meta.setUnvouchedFrom(unvouchedFrom).setMayLackWord(mayBeLost);
+    meta.setUnvouchedFrom(unvouchedFrom).setMayLackWord(mayBeLost).setMayBeOlder(mayBeOlder);
   }
 }

@@ -429,6 +429,20 @@ class RebootTest {
     assertOpensWith("old");
   }
 
+  /** In another run the host that rebooted is a clone, and its original votes with a clone too. */
+  @Test
+  void byDefaultAClusterOfTwoWaitsAfterEitherHostsReboot() {
+    settings = Settings.DEFAULTS;
+    start(2, "a", "");
+
+    reboot(hosts.subList(0, 1));
+
+    world.runUntil(
+        ofSeconds(10),
+        () -> hosts.stream().allMatch(host -> member(host).coldStart().question() != null));
+    assertWaits();
+  }
+
   @Test
   void byDefaultRestartsAndRebootsInTurnNeedNobody() {
     settings = Settings.DEFAULTS;

@@ -79,6 +79,17 @@ class WaitingClusterTest {
         .hasMessageContainingAll("needs a majority", "b waits", "cluster recover --current");
   }
 
+  @Test
+  void noClusterGathersWhileAnotherWaits() {
+    var stage = Stage.asking(_ -> {}, List.of("a", "b", "c"));
+    reboot(stage, "c");
+    stage.run(10);
+
+    var guard = stage.group.node("a").aftermath().salvage();
+    assertThatThrownBy(() -> stage.await(guard.requireGroupInReach()))
+        .hasMessageContainingAll("c waits", "cluster recover --current");
+  }
+
   private static void reboot(Stage stage, String cluster) {
     stage.group.dismissAttendant();
     stage.group.hosts(cluster).forEach(Machine::powerOff);

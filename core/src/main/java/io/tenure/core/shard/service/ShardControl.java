@@ -136,6 +136,10 @@ public final class ShardControl {
             new DueReceipts(loop.scheduler(), seen, due -> back.tell(() -> receipts.spread(due))),
             check ->
                 new Reports(loop.scheduler(), seen, check, all -> back.ask(() -> map.report(all))));
+    // The controller forgets this at its first lease, long before the replicas are refilled.
+    if (controller.diskWasPutBack() || controller.diskIsCopy()) {
+      service.doubtAgeOfReplicas(controller.diskWasPutBack());
+    }
     loops.add(new Served(toLoop, service, work));
     return service;
   }

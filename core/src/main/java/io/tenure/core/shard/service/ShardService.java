@@ -138,6 +138,10 @@ public final class ShardService implements Shards {
     return disks.reports(inquiry, declaredCurrentAfter);
   }
 
+  void doubtAgeOfReplicas(boolean surely) {
+    replicas.doubtTheirAge(surely);
+  }
+
   List<Integer> unsureTables() {
     return List.copyOf(replicas.unsureTables());
   }
