@@ -51,7 +51,7 @@ class Machine:
         self.path = folder / f"{cluster}-{name}-{Machine.count}"
         self.data = self.path / "data/tenure"
         self.join: list[int] = []
-        self.settings: dict[str, str] = {}
+        self.settings = WITNESSES  # Under it more can go wrong than under the default.
         self.process: subprocess.Popen[bytes] | None = None
         self.data.mkdir(parents=True)
         os.chown(self.data, NOBODY, NOBODY)
@@ -82,7 +82,7 @@ class Machine:
             "listen": f"127.0.0.1:{self.port}",
             "http": self.url.removeprefix("http://"),
             "join": [f"127.0.0.1:{port}" for port in self.join],
-            "settings": self.settings,
+            "settings": self.settings if self.tenure == TENURE else {},
         }
         file.write_text(json.dumps(keys))
         environment = os.environ | {
@@ -245,11 +245,13 @@ def lone(folder: Path, _: str | None) -> None:
 def regions(folder: Path, _: str | None) -> None:
     hosts = group(folder, {"a": 3, "b": 1, "c": 1}, "a,b,c")
     a, b = hosts[:3], hosts[3:4]
+    for host in a:
+        host.settings = {}
     each(a, Machine.power_off, Machine.start)
     waits("a power cut in a", a)
     assert a[0].run(COMMAND)[0]
     serves("the command", a)
-    for host in hosts:
+    for host in a:
         host.settings = WITNESSES
     for region in a, b:
         each(region, Machine.power_off, Machine.start)
@@ -269,7 +271,6 @@ def regions(folder: Path, _: str | None) -> None:
 
 def spare(folder: Path, _: str | None) -> None:
     a = group(folder, {"a": 1, "b": 1}, "a")[:1]
-    a[0].settings = WITNESSES
     each(a, Machine.power_off, Machine.start)
     serves("a lone cluster's power cut beside a spare, set to witnesses", a)
 
@@ -330,9 +331,7 @@ def upgrade(folder: Path, old: str | None) -> None:
         serves(f"{host.cluster}/{host.name} is upgraded", hosts)
     time.sleep(5)
     each(a, Machine.power_off, Machine.start)
-    waits("a power cut in a", a)
-    assert a[0].run(COMMAND)[0]
-    serves("the command", a)
+    serves("a power cut in a", a)
     b.kill()
     copy.join = b.join
     copy.start()

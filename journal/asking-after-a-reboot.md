@@ -39,6 +39,6 @@ Each of these leaves every host with the bytes of a safe run, so only a record o
 | Two disks of one shard are rolled back with no reboot, and only hosts that do not vote have saved since | A restart of two hosts |
 | A survivor's device is rolled back with a reboot, before a rebuild | A power cut at the time of the snapshot |
 
-A survivor that is rolled back *without* a reboot [is now caught](bugs/rollbacks/rebuild-believes-put-back-survivor.md).
+A survivor that is rolled back *without* a reboot [is now caught](bugs/rollbacks/rebuild-believes-put-back-survivor.md), also [once it has rejoined](bugs/rollbacks/gather-believes-rollback.md).
 
 **Tests.** `RebootTest.byDefault…` and `onlyAskingCatches…`; `audit/reboots.py regions` on real hosts. The tests of witnesses run under that setting.

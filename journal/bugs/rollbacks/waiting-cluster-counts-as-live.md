@@ -8,6 +8,8 @@
 
 **Fix.** The same as for [its addition](waiting-cluster-is-added.md): heirs, standbys, keepers, partings, stranded lists and protection all go by `serves`. `isHeard` still goes by any answer, as it keeps a running cluster from being abandoned.
 
+A model tester then found that the guard of `--gather` still went by `status`'s "dark". A cluster gathered beside one that waited, and refused its logins until that had its word. The guard now asks `Operator.idleOthers`.
+
 **Test.** `WaitingClusterTest`.
 
 ## Not changed

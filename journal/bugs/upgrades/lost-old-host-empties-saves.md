@@ -20,6 +20,7 @@ The roster alone is not enough. A client can have its new lease from one host wh
 **Other roads.** A tester found [its looks](old-host-looks.md) and [its proposals](old-host-reopens-closed-class.md). By reading, requests that it passes on between clusters keep the fields that a host does not know, and 0.4.1 refuses an imported envelope or an HTTP body that has any. An update or a question for due objects is no call to it at all.
 
 **Cost.** Two look-ups in the roster for a call that is passed on. While a host of 0.4.1 is on the roster, the claims, mints and atomic writes that it passes on wait for an entry in the controller's log. Each loop asks for at most 50 of those a second.
+A host that has just restarted is a stranger until it is admitted. A tester counted about nine calls refused at each restart, which their clients repeated; the slowest took 2 s.
 
 **What is left.** A primary that still runs 0.5.0 has the bug, so stop removed hosts of 0.4.1 before that upgrade ends.
 

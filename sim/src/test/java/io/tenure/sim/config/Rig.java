@@ -42,7 +42,7 @@ final class Rig {
   final Referee referee;
 
   /** What each process starts with from now on. */
-  Settings settings = Settings.DEFAULTS;
+  Settings settings = Settings.DEFAULTS.with(Settings.ColdStart.WITNESSES);
 
   /** The group that hosts name, from their next start; null for none. */
   String namedGroup;

@@ -70,7 +70,7 @@ class PutBackSurvivorTest {
 
   @Test
   @ExpectedToFail(
-      value = "gather-believes-rebooted-rollback: nothing on the host shows the rollback",
+      value = "gather-believes-rollback: nothing on the host shows the rollback",
       withExceptions = AssertionError.class)
   void aGatheringDoesNotBelieveADiskThatWasRolledBackWithAReboot() {
     assertThat(gatherFromADiskThatWas(Fault.ROLLED_BACK_AND_REBOOTED)).isNotEqualTo("old");
