@@ -38,6 +38,11 @@ models are not in this repository.
 | [rebuild-questions](rebuild-questions.md) | A rebuild asks the operator the two facts that no host can know |
 | [missing-record-verdict](missing-record-verdict.md) | What a missing record proves is decided for its id, in one place |
 | [asking-after-a-reboot](asking-after-a-reboot.md) | By default only an operator reopens a cluster that has rebooted, since witnesses can be ignorant |
+| [one-invariant-for-recovery](one-invariant-for-recovery.md) | One invariant with two lines of defence, and where a record that gives way is kept |
+| [roles-of-fields](roles-of-fields.md) | Each field of a record has one role, which copies and comparisons follow |
+| [one-plan-for-a-command](one-plan-for-a-command.md) | A dry run and a real run share one plan |
+| [handover-race](handover-race.md) | A handover has an eighth of the thread from its start |
+| [signals-of-load](signals-of-load.md) | A slow host leaves the writes at once, and only a host's own standing queue counts as load |
 | [blank-hosts](blank-hosts.md) | What is blank goes with most of its seeds, or waits for an operator |
 | [losing-a-cluster](losing-a-cluster.md) | Each class chooses whether it outlives its cluster, and only an operator gives data up |
 | [giving-up-shards](giving-up-shards.md) | A cluster that gives up lost shards takes a new seat, and inherits from itself |
