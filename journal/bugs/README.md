@@ -106,6 +106,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [Java's close left the objects of mints that were under way](clients/close-leaves-open-mint.md)
 - [Closing an object returned ahead of its last save](clients/close-overtakes-last-save.md)
 - [Control characters passed into logs and `--json`](clients/controls-pass-in-json.md)
+- [A delete was refused after an atomic write and an unknown save](clients/delete-names-old-version.md)
 - [HTTP libraries drop the ids `.` and `..`](clients/dot-ids-leave-the-path.md)
 - [An empty party hung `poll` in C++](clients/empty-party-hangs-poll.md)
 - [An append to a file with no last newline stopped the native client](clients/glued-pem-stops-native.md)
@@ -455,6 +456,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A stale host vouched for put-back disks to owners and looks](ownership/stale-host-lets-old-owner-save.md)
 - [A host that was out of touch vouched for disks that were put back](ownership/stale-host-vouches.md)
 - [A late copy of a claim was granted by the next primary](ownership/stray-grant.md)
+- [A distant take evicted an owner after its class was closed](ownership/take-evicts-in-closed-class.md)
 - [A take that followed the same client's wait hid the object's creation](ownership/take-hides-creation.md)
 - [A newcomer went ahead of a `take`, and of waiters](ownership/take-is-robbed.md)
 - [Under a lease of two minutes, a take evicted the owner and was never granted](ownership/take-never-ends.md)
@@ -470,6 +472,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [`config retire --wait` exited 0 in the middle of a handover](ownership/wait-ends-at-a-failover.md)
 - [Past 100,000 wanted objects, an owner was not told of a `wait`](ownership/wait-untold-past-limit.md)
 - [A claim that waited across its class's protection was told that it needed no standing](ownership/waiter-granted-across-protection.md)
+- [A waiter lost its place when the object moved (open)](ownership/waiter-loses-place-in-a-move.md)
 - [Wall clocks decide what a moment holds, and whether a post is dated ahead](ownership/wall-clocks-decide.md)
 - [A withdrawn `take` from another cluster still evicted the owner](ownership/withdrawn-take-evicts.md)
 - [Several takes, each withdrawn in time, together revoked the owner](ownership/withdrawn-takes-add-up.md)
@@ -646,6 +649,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [In an even group, a copy serves beside its original](rollbacks/copy-in-even-group.md)
 - [A copy of a one-host cluster voted](rollbacks/copy-votes.md)
 - [An upgraded host said falsely that its disk had been put back](rollbacks/deleted-folder-accuses-upgrade.md)
+- [A gathering served the older states of one disk that was put back](rollbacks/gather-believes-rollback.md)
 - [After a power cut, a majority of the voters did not reopen](rollbacks/majority-is-not-enough.md)
 - [One moved folder stopped its cluster once that host led](rollbacks/moved-folder-stops-cluster.md)
 - [A retired cluster that still ran kept its namesake closed after a power cut](rollbacks/namesake-silences-witnesses.md)
@@ -678,6 +682,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A crowd from many addresses finished no handshake](security/crowd-finishes-no-handshake.md)
 - [A caller whose authority had expired was still let in](security/expired-authority-still-trusted.md)
 - [Strangers could fill a host's handshake threads](security/handshakes-are-unlimited.md)
+- [What the defaults leave open (open)](security/holes-under-the-defaults.md)
 - [Another group acknowledged a post over HTTP](security/http-post-enters-other-group.md)
 - [Replacing the authority let revoked certificates back in](security/new-authority-forgets-revocations.md)
 - [Renewing a limited certificate with another right evicted its game server](security/new-rights-evict.md)
@@ -685,10 +690,16 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A newline in an id started a line of output](security/newline-in-id-starts-line.md)
 - [One certificate could lock all others out of a cluster](security/one-name-takes-all-sessions.md)
 - [An operator's edits left no line in the log](security/operator-edits-unlogged.md)
+- [The chart gave each host every other host's key](security/pods-share-their-keys.md)
+- [`certs reissue` shut out a cluster that had not joined yet](security/reissue-shuts-out-spare.md)
 - [A leaked key kept its role after its authority was removed](security/removed-authority-survives.md)
+- [A renewal by cert-manager let a revoked key in again](security/renewal-forgets-revocations.md)
+- [The renewal of an intermediate authority split the cluster](security/renewed-authority-splits-cluster.md)
 - [A client went on using a host that had been revoked](security/revoked-host-stays-connected.md)
 - [A line break in a rule started a line of the host's log](security/rule-forges-log-line.md)
+- [The log of slow calls kept the ids of erased players](security/slow-calls-log-ids.md)
 - [Without TLS, a caller that knew only addresses believed whoever answered there](security/stranger-believed-at-first.md)
+- [Replaced unbound certificates still passed for hosts](security/unbound-certificates-outlast-reissue.md)
 - [A host took up a certificate that did not name it](security/unfit-certificate-is-taken-up.md)
 - [Clients reported a forbidden role as `UNAVAILABLE`](security/wrong-role-says-unavailable.md)
 
@@ -768,6 +779,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 ## Upgrades
 
 - [A removed host of 0.4.1 turned confirmed saves into empty states](upgrades/lost-old-host-empties-saves.md)
+- [A removed host of 0.4.1 refused valid updates as `INVALID`](upgrades/lost-old-host-refuses-updates.md)
 - [Hosts of 0.2.0 saved where a rule in a newer form forbade it](upgrades/new-rule-while-mixed.md)
 - [The `backup` and `export` of 0.3.0 exited 0 with objects missing, against upgraded hosts](upgrades/old-commands-short-on-new-hosts.md)
 - [A cluster of 0.4.0 went on standing by with older copies](upgrades/old-host-keeps-standing-by.md)
