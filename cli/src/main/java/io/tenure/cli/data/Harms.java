@@ -35,6 +35,11 @@ final class Harms {
     return rest;
   }
 
+  /** Beside a refusal for another reason. */
+  void foretell(Consumer<String> progress) {
+    all.forEach(harm -> progress.accept(harm + ". That needs --force"));
+  }
+
   void requireAccepted(boolean accepted, Consumer<String> progress) {
     if (!all.isEmpty() && !accepted) {
       throw CommandFailure.refused(String.join(".\n", all) + ". --force does it all the same");

@@ -43,7 +43,7 @@ public final class RestoreCommand implements Subcommand, Runnable {
   @Override
   public void run() {
     HostClient named = host.client();
-    var plan = new RestorePlan(named, new BackupFolder(dir), options, erasures, out::progress);
+    var plan = RestorePlan.make(named, new BackupFolder(dir), options, erasures, out::progress);
     plan.harms.requireAccepted(options.force || dryRun, out::progress);
     if (dryRun) {
       preview(plan);

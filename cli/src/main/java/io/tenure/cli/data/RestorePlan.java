@@ -33,7 +33,7 @@ final class RestorePlan {
   final Restoration steps;
 
   /** All that {@code --force} must accept. */
-  final Harms harms = new Harms();
+  final Harms harms;
 
   private final HostClient named;
   private final BackupFolder folder;
@@ -44,12 +44,32 @@ final class RestorePlan {
   private final ErasureReview review;
   private SavedLines lines;
 
-  RestorePlan(
+  /** A refusal also tells of the harms found so far, so that no option is given in ignorance. */
+  static RestorePlan make(
       HostClient named,
       BackupFolder folder,
       RestoreOptions options,
       ErasureOptions erasures,
       Consumer<String> progress) {
+    var harms = new Harms();
+    try {
+      return new RestorePlan(named, folder, options, erasures, harms, progress);
+    } catch (CommandFailure refusal) {
+      if (!options.force) {
+        harms.foretell(progress);
+      }
+      throw refusal;
+    }
+  }
+
+  private RestorePlan(
+      HostClient named,
+      BackupFolder folder,
+      RestoreOptions options,
+      ErasureOptions erasures,
+      Harms harms,
+      Consumer<String> progress) {
+    this.harms = harms;
     this.named = named;
     this.folder = folder;
     this.options = options;
