@@ -190,7 +190,9 @@ public final class Restores {
           .forEach(
               type ->
                   told.add(
-                      directory.noteErasure(type.getTable(), each.id(), era, each.erasedMs())));
+                      directory
+                          .tellQuorumOfErasure(type.getTable(), each.id(), era, each.erasedMs())
+                          .map(_ -> Done.DONE)));
     }
     return Async.all(told).map(_ -> Done.DONE);
   }

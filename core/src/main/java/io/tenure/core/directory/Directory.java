@@ -184,16 +184,21 @@ public final class Directory {
    */
   public Async<?> secureErasure(int table, String id, EraFence fence, long erasedMs) {
     fence.check();
-    Slot slot = slot(name(table, id));
-    var mark = DirectoryEntry.newBuilder().setErasedEra(fence.era()).setErasedMs(erasedMs);
-    return Async.first(
-            slot.quorum(slot.current), slot.askAll(DirectoryCall.Step.LEARN, mark).getLast())
+    return tellQuorumOfErasure(table, id, fence.era(), erasedMs)
         .recover(
             refusal -> {
               throw Refusals.unavailable(
                   "the object is deleted, but too few other clusters have heard that it is erased: "
                       + refusal.reason());
             });
+  }
+
+  /** The same for an erasure that was made in any era. */
+  public Async<?> tellQuorumOfErasure(int table, String id, int era, long erasedMs) {
+    Slot slot = slot(name(table, id));
+    var mark = DirectoryEntry.newBuilder().setErasedEra(era).setErasedMs(erasedMs);
+    return Async.first(
+        slot.quorum(slot.current), slot.askAll(DirectoryCall.Step.LEARN, mark).getLast());
   }
 
   /** The latest erasure from that era on that any copy has heard of, or 0. It needs a quorum. */

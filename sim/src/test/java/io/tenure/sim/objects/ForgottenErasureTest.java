@@ -60,6 +60,17 @@ class ForgottenErasureTest {
   }
 
   @Test
+  void oneDarkKeeperOfThreeDoesNotKeepTheDirectoryFromHearingTheList() {
+    var listed = List.of(new Restores.Erasure(CLASS, "ann", 0, putBackAllAfterTheErasure()));
+    Restores restores = stage.group.node("a").objects().backupService().restores();
+    stage.darken("c");
+
+    stage.await(restores.remember(listed));
+
+    assertThat(stage.await(restores.lostMarks(CLASS, List.of("ann"), 0))).containsKey("ann");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "erased-returns-with-keep-older: no disk and no archive knows of a game's erasure",
       withExceptions = AssertionError.class)
