@@ -11,8 +11,9 @@ import java.util.stream.Stream;
 
 /**
  * The records of finished lists, on disks that were put back to before those were handed over. They
- * may be the newest copies that are left. So they count as the next list's that the cluster has yet
- * to pass on, and are verified like any other older copy.
+ * may be the newest copies that are left. So they count as the next unfinished list's, if this
+ * cluster holds that, and are verified like any other older copy. Another holder would have later
+ * ones.
  */
 final class Leftovers {
   private Leftovers() {}
@@ -27,8 +28,8 @@ final class Leftovers {
     return Stream.ofNullable(chain)
         .flatMap(each -> configView.unfinished(each).reversed().stream())
         .filter(list -> list.getHolderSince() >= key.list())
-        .filter(list -> configView.isOurs(ConfigView.holder(list)))
         .findFirst()
+        .filter(list -> configView.isOurs(ConfigView.holder(list)))
         .filter(
             list -> Rebuilds.hasKeptCopies(configuration, ConfigView.holder(list), served.table()))
         .map(list -> new Key(Key.Kind.HOME, key.subject(), list.getHolderSince(), key.id()))

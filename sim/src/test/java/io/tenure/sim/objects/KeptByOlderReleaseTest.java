@@ -132,7 +132,7 @@ class KeptByOlderReleaseTest {
       String rebuilt, boolean twoHeirs) throws Exception {
     // A second heir would put the arrival one more generation ahead.
     gainOfKept = twoHeirs ? 0 : 1;
-    returnInMidMove(List.of(rebuilt.split(" ")));
+    returnInMidMove(List.of(rebuilt.split(" "))).heal();
 
     assertHeldBackAndThenSetAside();
   }
@@ -140,14 +140,17 @@ class KeptByOlderReleaseTest {
   @Test
   void aChangeInMidMoveBetweenSoundClustersNeedsNoWord() throws Exception {
     gainOfKept = 0;
-    returnInMidMove(List.of());
+    SimNetwork.Fault undelivered = returnInMidMove(List.of());
     stage.awaitHandover("c");
+    undelivered.heal();
 
     assertThat(Stage.text(stage.hold("e", "escrow", id))).isEqualTo("shield");
     assertThat(stage.shown("c", "escrow", id)).isEqualTo("OWNED");
   }
 
-  private void returnInMidMove(List<String> rebuilt) throws InvalidProtocolBufferException {
+  /** Gives what keeps the move from ending. */
+  private SimNetwork.Fault returnInMidMove(List<String> rebuilt)
+      throws InvalidProtocolBufferException {
     SimNetwork.Fault dark = keepAtTheSender("a");
     make(Use.UPDATE);
     SimNetwork.Fault undelivered =
@@ -170,7 +173,7 @@ class KeptByOlderReleaseTest {
     stage.run(30);
     unheard.heal();
     stage.run(30);
-    undelivered.heal();
+    return undelivered;
   }
 
   /** The object's first home is rebuilt while the arrival shows, and has yet to be judged. */

@@ -3,6 +3,7 @@ package io.tenure.sim.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.config.change.ConfigChange;
+import io.tenure.core.wire.ShardsDrained;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,15 +30,23 @@ class OldRebuildTest {
   }
 
   @Test
-  void noNameIsNewWhileItIsDarkBeforeItsOwnAreEnteredAgain() {
+  void noNameIsNewWhileItIsDarkBeforeItsHandoverHasEnded() {
     ids.forEach(id -> stage.put("a", "inventory", id, "sword"));
-    new Forgetting(stage).drop(request -> request.hasAdopt());
+    stage
+        .world
+        .network()
+        .drop(
+            flight ->
+                flight.body() instanceof ShardsDrained drained
+                    && drained.getFact().getTable() == Forgetting.INVENTORY);
     stage.rebuild("a");
     stage.group.change("a", new ConfigChange.Add(List.of("b", "c")));
     stage.run(30);
 
     stage.darken("a");
 
-    assertThat(ids).map(id -> stage.shown("b", "inventory", id)).containsOnly("UNAVAILABLE");
+    assertThat(ids)
+        .map(id -> stage.shown("b", "inventory", "new-" + id))
+        .containsOnly("UNAVAILABLE");
   }
 }

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.Holding;
+import io.tenure.core.config.change.ConfigChange;
 import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -22,7 +26,7 @@ class PutBackPastAHandoverTest {
   }
 
   private final Stage stage =
-      new Stage(new World(1), 3, SimGroup::skipComparingMaps, List.of("a", "b", "c"));
+      new Stage(new World(1), 3, SimGroup::skipComparingMaps, List.of("a", "b", "c", "d"));
 
   @ParameterizedTest
   @EnumSource
@@ -54,6 +58,36 @@ class PutBackPastAHandoverTest {
         .containsExactly("old", "old", "new");
     assertThat(stage.shown("b", "inventory", left)).isEqualTo("OWNED");
     assertThat(stage.records("a")).noneMatch(key -> key.id().equals(stayed) && key.list() == 0);
+  }
+
+  @Test
+  void aLeftoverDoesNotHideWhatAStrandedHeirHasOfIt() {
+    stage.put("a", "inventory", "p", "old");
+    stage.killClient("a");
+    stage.run(5);
+    stage.group.dismissAttendant();
+    var dark = new ArrayList<SimNetwork.Fault>();
+    PuttingBack.undo(
+        stage,
+        A,
+        () -> {
+          stage.retire("c", "a", "b");
+          stage.awaitHandover("c");
+          String tag = stage.await(stage.client("c").look("inventory", "p")).getTag();
+          stage.await(
+              stage.client("c").update("inventory", "p", tag, ByteString.copyFromUtf8("new")));
+          stage.group.change("c", new ConfigChange.Add(A));
+          stage.awaitHandover("c");
+          dark.add(stage.darken("b"));
+          stage.retire("c", "b", "a");
+          stage.run(60);
+        });
+    PuttingBack.recover(stage, A);
+
+    dark.getFirst().heal();
+    stage.awaitHandover("c");
+
+    assertThat(stage.shown("c", "inventory", "p")).isEqualTo("new");
   }
 
   private void takeANewSeat(NewSeat way) {
