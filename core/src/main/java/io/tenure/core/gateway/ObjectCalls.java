@@ -71,7 +71,12 @@ record ObjectCalls(
     if (Target.isClaim(request) && olderSessions.includes(target.session())) {
       return olderSessions.refuseClaim(target.session());
     }
-    if (meetsClosedClass(request, served)) {
+    // The host that passed it on may have told its caller of a closing that this one has yet to
+    // hear.
+    if (request.getClosedInVersion() > configView.version()) {
+      throw Refusals.superseded();
+    }
+    if (Target.isBarredByClosing(request) && configView.objectClass(served.table()).getClosed()) {
       return onlyRepeat(request, target, served);
     }
     if (request.hasSuccessor() && Requests.letsGo(request)) {
@@ -86,13 +91,6 @@ record ObjectCalls(
     }
     Async<?> quick = quickly(request, served, session);
     return quick != null ? quick : inFull(request, target, served);
-  }
-
-  private boolean meetsClosedClass(Request request, ServedShard served) {
-    return Target.isClaim(request)
-        && !request.getActivate().getWithdraw()
-        && !request.getActivate().getErase()
-        && configView.objectClass(served.table()).getClosed();
   }
 
   /** It neither searches nor waits, so it troubles no owner. */

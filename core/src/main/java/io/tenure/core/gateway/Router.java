@@ -50,10 +50,11 @@ record Router(
   }
 
   Async<Response.Builder> forward(ShardId shard, Caller caller, Request request) {
-    var call =
-        ForwardedCall.newBuilder()
-            .setRequest(request.toBuilder().setRoutesPosition(configView.view().position()))
-            .setPrincipal(caller.principal());
+    var onward = request.toBuilder().setRoutesPosition(configView.view().position());
+    if (Target.isBarredByClosing(request) && configView.objectClass(shard.table()).getClosed()) {
+      onward.setClosedInVersion(configView.version());
+    }
+    var call = ForwardedCall.newBuilder().setRequest(onward).setPrincipal(caller.principal());
     int timeoutMs =
         Timings.FORWARD_MS
             + Target.waitMs(request.getActivate())

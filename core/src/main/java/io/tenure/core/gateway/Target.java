@@ -82,6 +82,13 @@ record Target(String className, String id, long session) {
     };
   }
 
+  /** Whether a closed class takes the call only as a repeat. */
+  static boolean isBarredByClosing(Request request) {
+    return isClaim(request)
+        && !request.getActivate().getWithdraw()
+        && !request.getActivate().getErase();
+  }
+
   /** How long the call may wait for an owner. */
   static int waitMs(Activate call) {
     if (call.getIfOwned() == IfOwned.FAIL) {

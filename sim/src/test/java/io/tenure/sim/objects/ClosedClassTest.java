@@ -14,6 +14,7 @@ import io.tenure.client.ObjectName;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.ForwardedCall;
 import io.tenure.core.wire.TransferStep;
 import io.tenure.protocol.Requests;
 import io.tenure.protocol.wire.Activate;
@@ -30,6 +31,7 @@ import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,30 @@ class ClosedClassTest {
     close(false);
     assertThat(stage.get("c", RACK, "p")).isEqualTo("sword");
     stage.group.check();
+  }
+
+  @Test
+  void aPrimaryThatHasYetToHearOfTheClosingGrantsNothingThatIsPassedOn() {
+    long session = stage.await(stage.client("a").session());
+    var claim = Activate.newBuilder().setClassName(RACK).setId("p").setSession(session);
+    var call = Request.newBuilder().setActivate(claim.setRequest(6).setCreate(true));
+    var versions = new ArrayList<Long>();
+    stage
+        .world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof ForwardedCall passed) {
+                versions.add(passed.getRequest().getClosedInVersion());
+              }
+            });
+    close(true);
+    stage.group.hosts("a").forEach(host -> stage.await(stage.client("a").raw(host, call)));
+    assertThat(versions).containsOnly(stage.group.configurations().latest().getVersion());
+
+    close(false);
+    call.setClosedInVersion(stage.group.configurations().latest().getVersion() + 1);
+    assertThat(stage.raw("a", call).getFailure().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test
