@@ -240,6 +240,30 @@ class ReleasedDataTest {
     }
   }
 
+  @Test
+  void reissuingMakesAFileForASpareAndWaitsForOneThatIsSilent() throws IOException {
+    Path certs = folder.resolve("certs");
+    String shared = unpackWithOneCertificate(certs);
+    String withSpare = TOPOLOGY.replace("jpn: {hosts: 1}}", "jpn: {hosts: 1}, aus: {hosts: 1}}");
+    try (Lab lab = up(withSpare + "tls: true")) {
+      var operator = new Terminal(lab.host("use/h1"));
+      String reissue = "certs reissue --dir " + certs + " --tls " + lab.host("use/h1").tls();
+      lab.kill("aus/h1");
+      Files.writeString(certs.resolve("host-aus-h1.pem"), shared);
+      lab.start("aus/h1");
+      until(
+          () ->
+              assertThat(operator.refused(reissue))
+                  .contains("aus/h1.pem", "use/h1.pem", "deu/h1.pem", "jpn/h1.pem"));
+      lab.kill("aus/h1");
+      for (String cluster : CLUSTERS) {
+        installReissued(certs, cluster);
+      }
+
+      until(() -> assertThat(operator.refused(reissue)).contains("aus gave no answer", "--force"));
+    }
+  }
+
   private String unpackWithOneCertificate(Path certs) throws IOException {
     unpack(FIXTURES.resolve("0.4.1.zip"));
     var life = Duration.ofDays(90);
