@@ -70,9 +70,12 @@ def context_from(pem: bytes, files: list[Path]) -> ssl.SSLContext:
     return context
 
 
-def serial_of(connection: asyncio.StreamWriter) -> int | None:
-    shown = connection.get_extra_info("peercert")
-    return int(shown["serialNumber"], 16) if shown else None
+def serials_of(connection: asyncio.StreamWriter) -> set[int]:
+    """Of a host's certificate, and of the authorities between that and a trusted one."""
+    # The method is public only from Python 3.13.
+    secured = connection.get_extra_info("ssl_object")._sslobj
+    own, *above = secured.get_verified_chain() or [None]
+    return {int(each.get_info()["serialNumber"], 16) for each in [own, *above[:-1]] if each}
 
 
 def vouchers_of(connection: asyncio.StreamWriter) -> set[bytes]:
@@ -91,7 +94,7 @@ class Tls:
         self._file: Path | None = None
         self._revoked: set[int] = set()
         self._trust = os.getenv("TENURE_TRUST")  # Further authorities and revocations.
-        self._reading: tuple[bytes, bytes] | None = None
+        self._pem = self._trusted = b""
         self._reader: threading.Thread | None = None
         if isinstance(source, ssl.SSLContext):
             if source.cert_store_stats()["crl"]:
@@ -99,7 +102,7 @@ class Tls:
             self._context = source
         else:
             self._file = Path(source)
-            self._take_up(self._file)
+            self._take_up(self._file, own=True, trust=True)
 
     def context(self) -> ssl.SSLContext:
         """For a new connection, with the key and the authorities that the file has by now."""
@@ -109,13 +112,13 @@ class Tls:
     def is_revoked(self, connection: asyncio.StreamWriter) -> bool:
         """It takes up a changed file, and goes by the last good one while that is unfit."""
         self._read()
-        return serial_of(connection) in self._revoked
+        return not self._revoked.isdisjoint(serials_of(connection))
 
     async def until_distrusted(self, connection: asyncio.StreamWriter) -> str:
         """Says why. All connections share a reading thread, so a slow disk holds up no renewal."""
-        serial, vouchers = serial_of(connection), vouchers_of(connection)
+        serials, vouchers = serials_of(connection), vouchers_of(connection)
         checked = connection.get_extra_info("sslcontext")
-        while serial not in self._revoked:
+        while self._revoked.isdisjoint(serials):
             if checked is not self._context:
                 checked = self._context
                 if not vouchers.issubset(checked.get_ca_certs(binary_form=True)):
@@ -129,17 +132,22 @@ class Tls:
 
     def _read(self) -> None:
         if self._file:
-            with contextlib.suppress(OSError, ValueError):
-                self._take_up(self._file)
+            try:
+                self._take_up(self._file, own=True, trust=True)
+            except (OSError, ValueError):
+                # One unfit file holds up no change of the other.
+                for own in (False, True):
+                    with contextlib.suppress(OSError, ValueError):
+                        self._take_up(self._file, own=own, trust=not own)
 
-    def _take_up(self, file: Path) -> None:
+    def _take_up(self, file: Path, *, own: bool, trust: bool) -> None:
         files = files_of(file)
-        pem = b"\n".join(each.read_bytes() for each in files)
-        trusted = Path(self._trust).read_bytes() if self._trust else b""
-        if (pem, trusted) != self._reading:
+        pem = b"\n".join(each.read_bytes() for each in files) if own else self._pem
+        trusted = Path(self._trust).read_bytes() if trust and self._trust else self._trusted
+        if not pem or (pem, trusted) != (self._pem, self._trusted):
             self._revoked.update(revoked_in(pem, file))
             self._revoked.update(revoked_in(trusted, Path(self._trust or "")))
             context = context_from(pem, files)
             for block in re.findall(rb"-----BEGIN CERTIFICATE-----([^-]*)", trusted):
                 context.load_verify_locations(cadata=base64.b64decode(block))
-            self._context, self._reading = context, (pem, trusted)
+            self._context, self._pem, self._trusted = context, pem, trusted

@@ -7,6 +7,8 @@
 **Fix.** Hosts, commands and all clients also read the file that `TENURE_TRUST` names, which is the operator's. It must exist at the start, and its last reading stands if it vanishes. The chart always mounts one, so a leak needs no restart.
 For those who followed the old manual, a process keeps every revocation that it has seen in a folder, and a host warns once the folder has lost one.
 
+At first the two files were one reading. A model tester showed that a vanished file then stopped every renewal and revocation in the other. Each is now taken up alone if the pair is unfit.
+
 | Not taken | Why |
 |---|---|
 | A fourth file in the folder | A CSI volume cannot be given one |
@@ -16,4 +18,4 @@ For those who followed the old manual, a process keeps every revocation that it 
 
 **What is left.** A revocation that was only ever in `ca.crt` ends at the first restart after a renewal. Nothing then knows of it.
 
-**Tests.** In `SecretFolderTest`, `aRevocationInTheFolder…` and `theOperatorsFile…`. In the conformance suite, `keepsARevocationThatARenewalDropsFromItsFolder` and `followsTheAuthoritiesAndRevocationsThatItsEnvironmentNames`.
+**Tests.** In `SecretFolderTest`, `aRevocationInTheFolder…`, `oneUnfitFile…` and `theOperatorsFile…`. In the conformance suite, `keepsARevocationThatARenewalDropsFromItsFolder` and `followsTheAuthoritiesAndRevocationsThatItsEnvironmentNames`.

@@ -66,10 +66,6 @@ std::string read_trust(const std::string& trust) {
   }
 }
 
-std::string read_both(const std::string& path, const std::string& trust) {
-  return read_file_or_folder(std::filesystem::u8path(path)) + read_trust(trust);
-}
-
 void note_revocations(const std::string& pem, std::set<std::string>& noted) {
   const std::string end = "-----END X509 CRL-----";
   for (size_t at = 0; (at = pem.find("-----BEGIN X509 CRL-----", at)) != std::string::npos; at++) {
@@ -151,10 +147,13 @@ void CertificateFile::watch() {
   if (found_.valid() && found_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
     return;
   try {
-    if (found_.valid() && found_.get() != contents_) load();
-    found_ = std::async(std::launch::async, read_both, path_, trust_);
+    if (found_.valid() && !is_in_use(found_.get())) load();
+    found_ = std::async(std::launch::async, [path = path_, trust = trust_, last = contents_] {
+      std::string unheeded;
+      return read(path, trust, last, unheeded);
+    });
   } catch (const std::runtime_error&) {
-    // The file cannot be read just now, or there is no thread to be had. The next call tries again.
+    // There is no thread to be had. The next call tries again.
   }
 }
 
@@ -172,21 +171,49 @@ bool CertificateFile::vouches_for(SSL* connection) const {
   return trusted;
 }
 
-void CertificateFile::load() {
-  std::string fault;
+CertificateFile::Contents CertificateFile::read(const std::string& path, const std::string& trust,
+                                                Contents last, std::string& fault) {
   try {
-    const auto path = std::filesystem::u8path(path_);
-    const std::string own = read_file_or_folder(path);
-    std::string contents = own + read_trust(trust_);
-    if (context_ && contents == contents_) return;
-    std::string all = contents;
+    last.trusted = read_trust(trust);
+  } catch (const std::runtime_error& unreadable) {
+    fault = unreadable.what();
+  }
+  try {
+    last.own = read_file_or_folder(std::filesystem::u8path(path));
+  } catch (const std::runtime_error& unreadable) {
+    fault = unreadable.what();
+  }
+  return last;
+}
+
+bool CertificateFile::take_up(const Contents& found, std::string& fault) {
+  if (is_in_use(found)) return true;
+  // An error that an earlier try has left would be taken for this one's.
+  ERR_clear_error();
+  try {
+    const bool is_folder = std::filesystem::is_directory(std::filesystem::u8path(path_));
+    std::string all = found.own + found.trusted;
     for (const std::string& revocation : ever_in_folder_) all += "\n" + revocation + "\n";
     context_ = context_from(all);
-    if (std::filesystem::is_directory(path)) note_revocations(own, ever_in_folder_);
-    contents_ = std::move(contents);
+    if (is_folder) note_revocations(found.own, ever_in_folder_);
+    contents_ = found;
     reading_++;
+    return true;
   } catch (const std::runtime_error& unfit) {
     fault = unfit.what();
+    return false;
+  }
+}
+
+void CertificateFile::load() {
+  std::string fault;
+  const Contents found = read(path_, trust_, contents_, fault);
+  if (!context_) {
+    if (fault.empty()) take_up(found, fault);
+  } else if (!take_up(found, fault)) {
+    // One unfit file holds up no change of the other.
+    take_up({contents_.own, found.trusted}, fault);
+    take_up({found.own, contents_.trusted}, fault);
   }
   // This may be the game's thread, whose own use of OpenSSL would trip over errors left here.
   ERR_clear_error();

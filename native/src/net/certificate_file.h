@@ -36,17 +36,30 @@ class CertificateFile {
   bool vouches_for(ssl_st* connection) const;
 
  private:
+  struct Contents {
+    std::string own;
+    std::string trusted;
+  };
+
+  /// In place of a file that cannot be read, it gives the last contents and notes the fault.
+  static Contents read(const std::string& path, const std::string& trust, Contents last,
+                       std::string& fault);
+  bool is_in_use(const Contents& found) const {
+    return context_ && found.own == contents_.own && found.trusted == contents_.trusted;
+  }
   void load();
+  /// Whether they are in use now. If not, the fault is noted.
+  bool take_up(const Contents& found, std::string& fault);
 
   const std::string path_;
   /// Empty if there is none.
   const std::string trust_;
-  std::string contents_;
+  Contents contents_;
   /// A folder is rewritten by its issuer, which knows of no revocation. So none of those ends.
   std::set<std::string> ever_in_folder_;
   std::shared_ptr<asio::ssl::context> context_;
   size_t reading_ = 0;
-  std::future<std::string> found_;
+  std::future<Contents> found_;
 };
 
 /// Makes a handshake fail unless the host's certificate names this host. False if it cannot.

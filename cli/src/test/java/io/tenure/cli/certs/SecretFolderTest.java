@@ -91,6 +91,24 @@ class SecretFolderTest {
   }
 
   @Test
+  void oneUnfitFileHoldsUpNoChangeOfTheOther() throws Exception {
+    Pem leaked = issue();
+    Pem renewed = issue();
+    Path trust = Files.createFile(folder.resolve("trust.pem"));
+    CertificateFile file = CertificateFile.open(secret, trust, _ -> {});
+
+    Files.delete(trust);
+    SecretFolder.mount(secret, renewed);
+    assertThatThrownBy(file::reload).hasMessageContaining("trust.pem");
+    assertThat(file.current().certificate()).isEqualTo(renewed.certificates().getFirst());
+
+    Files.writeString(secret.resolve("tls.key"), "");
+    Files.writeString(trust, revocationOf(leaked));
+    assertThatThrownBy(file::reload).hasMessageContaining("one key");
+    assertRevoked(file, leaked);
+  }
+
+  @Test
   void theOperatorsFileAddsAnAuthority() throws Exception {
     Path next = folder.resolve("next");
     var holder = new Identity(Identity.Kind.GAME_SERVER, "us");

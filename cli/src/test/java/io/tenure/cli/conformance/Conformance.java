@@ -27,8 +27,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +48,10 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.x509.CRLReason;
+import org.bouncycastle.cert.jcajce.JcaX509CRLConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -482,38 +489,7 @@ abstract class Conformance {
   @DisabledIfSystemProperty(named = "tls", matches = "false")
   void trustsAnAuthorityThatIsNoRoot(@TempDir Path folder)
       throws IOException, InterruptedException {
-    String rootFile = folder.resolve("root.pem").toString();
-    String authority = folder.resolve("authority.pem").toString();
-    certs(folder, "authority");
-    succeeds(
-        "openssl",
-        "req",
-        "-x509",
-        "-nodes",
-        "-subj",
-        "/CN=root",
-        "-keyout",
-        rootFile,
-        "-out",
-        rootFile);
-    String uses =
-        Files.writeString(
-                folder.resolve("uses"), "basicConstraints=critical,CA:TRUE\nkeyUsage=keyCertSign")
-            .toString();
-    succeeds(
-        "openssl",
-        "x509",
-        "-in",
-        authority,
-        "-CA",
-        rootFile,
-        "-clrext",
-        "-extfile",
-        uses,
-        "-out",
-        authority + ".new");
-    Files.move(
-        Path.of(authority + ".new"), Path.of(authority), StandardCopyOption.REPLACE_EXISTING);
+    authorityUnderARoot(folder);
     var environment = Map.of("ADAPTER_TLS", folder.resolve("own.pem").toString());
     try (var front = frontUnder(folder);
         var game = new Candidate(command, List.of(front.address()), environment)) {
@@ -580,6 +556,81 @@ abstract class Conformance {
       certs(other, "revoke", other.resolve("host.pem"));
       assertHangsUp(game);
     }
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "tls", matches = "false")
+  void trustsAHostByItsRootAloneUntilTheIntermediateIsRevoked(@TempDir Path folder)
+      throws Exception {
+    Pem root = authorityUnderARoot(folder);
+    Path other = folder.resolve("other");
+    Path own = other.resolve("own.pem");
+    certs(other, "authority");
+    certs(other, "game-server", "own", "--out", own);
+    X509Certificate issuer = root.certificates().getFirst();
+    Path trust = Files.writeString(folder.resolve("trust.pem"), Pem.of(issuer).text());
+    var environment = Map.of("ADAPTER_TLS", own.toString(), "TENURE_TRUST", trust.toString());
+    try (var front = frontUnder(folder);
+        var game = new Candidate(command, List.of(front.address()), environment)) {
+      assertThat(game.ask("activate", "inventory", id, "fail", "create")).isEqualTo("ok 0");
+      Files.delete(trust);
+      int before = front.connectionsSoFar();
+      for (int change = 0; change < 3; change++) {
+        Files.writeString(own, "\n", StandardOpenOption.APPEND);
+        Thread.sleep(1_200);
+        assertThat(game.ask("read", id)).isEqualTo("ok");
+      }
+      assertThat(front.connectionsSoFar() - before).as("it dials at each change").isLessThan(3);
+
+      Date now = Date.from(Instant.now());
+      var intermediate = Pem.read(folder.resolve("authority.pem")).certificates().getFirst();
+      var revocation =
+          new JcaX509v2CRLBuilder(issuer, now)
+              .addCRLEntry(intermediate.getSerialNumber(), now, CRLReason.cACompromise)
+              .build(new JcaContentSignerBuilder("SHA256withRSA").build(root.keyOf(issuer)));
+      Files.writeString(
+          own,
+          Pem.of(new JcaX509CRLConverter().getCRL(revocation)).text(),
+          StandardOpenOption.APPEND);
+      assertHangsUp(game);
+    }
+  }
+
+  /** Gives the root, with its key. */
+  private static Pem authorityUnderARoot(Path folder) throws IOException, InterruptedException {
+    String rootFile = folder.resolve("root.pem").toString();
+    String authority = folder.resolve("authority.pem").toString();
+    certs(folder, "authority");
+    succeeds(
+        "openssl",
+        "req",
+        "-x509",
+        "-nodes",
+        "-subj",
+        "/CN=root",
+        "-keyout",
+        rootFile,
+        "-out",
+        rootFile);
+    String uses =
+        Files.writeString(
+                folder.resolve("uses"), "basicConstraints=critical,CA:TRUE\nkeyUsage=keyCertSign")
+            .toString();
+    succeeds(
+        "openssl",
+        "x509",
+        "-in",
+        authority,
+        "-CA",
+        rootFile,
+        "-clrext",
+        "-extfile",
+        uses,
+        "-out",
+        authority + ".new");
+    Files.move(
+        Path.of(authority + ".new"), Path.of(authority), StandardCopyOption.REPLACE_EXISTING);
+    return Pem.read(Path.of(rootFile));
   }
 
   private TlsFront frontUnder(Path authority) throws IOException {

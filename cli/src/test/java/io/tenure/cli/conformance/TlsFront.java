@@ -27,6 +27,10 @@ final class TlsFront implements AutoCloseable {
     return "127.0.0.1:" + port.getLocalPort();
   }
 
+  int connectionsSoFar() {
+    return accepted.size();
+  }
+
   private void serve(InetSocketAddress host) {
     try {
       while (true) {

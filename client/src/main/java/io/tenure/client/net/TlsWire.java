@@ -5,8 +5,10 @@ import io.tenure.protocol.tls.ReloadingContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -110,7 +112,8 @@ final class TlsWire implements Wire {
     if (file != null && !file.current().equals(voucher)) {
       Credentials reading = file.current();
       try {
-        reading.vouchFor((X509Certificate) engine.getSession().getPeerCertificates()[0]);
+        Certificate[] shown = engine.getSession().getPeerCertificates();
+        reading.vouchFor(Arrays.copyOf(shown, shown.length, X509Certificate[].class));
       } catch (CertificateException unfit) {
         throw new IOException(unfit.getMessage(), unfit);
       }

@@ -24,6 +24,7 @@ public final class CertificateWatch {
   private final CertificateFile file;
   private final TlsGuard guard;
   private String lastWarning = "";
+  private boolean warnedOfDropped;
 
   public CertificateWatch(CertificateFile file, TlsGuard guard) {
     this.file = file;
@@ -69,17 +70,19 @@ public final class CertificateWatch {
         warn("Other hosts refuse this one, since " + file.path() + " " + HostNames.UNBOUND);
       } else if (left.compareTo(NOTICE) < 0) {
         warn(file.path() + " expires in under " + (left.toDays() + 1) + " days; replace it");
-      } else if (file.keepsDroppedRevocations()) {
-        warn(
-            file.path()
-                + " has lost a revocation, which holds only until this host restarts; put it in a"
-                + " file that TENURE_TRUST names");
       } else {
         lastWarning = "";
       }
     } catch (IOException | RuntimeException unfit) {
       warn(unfit.getMessage() + "; the certificate in use expires at " + expiry());
     }
+    boolean dropped = file.keepsDroppedRevocations();
+    if (dropped && !warnedOfDropped) {
+      LOG.warn(
+          "{} has lost a revocation, which holds only until this host restarts; put it in a file that TENURE_TRUST names",
+          file.path());
+    }
+    warnedOfDropped = dropped;
     guard.closeUnvouched();
   }
 

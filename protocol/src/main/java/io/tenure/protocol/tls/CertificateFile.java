@@ -81,12 +81,36 @@ public final class CertificateFile {
   }
 
   /**
-   * Takes up the file's contents, and says whether they had changed.
+   * Takes up the files' contents, and says whether they had changed.
    *
-   * @throws IOException if they are unfit or for another role; the last good ones stay in use
+   * @throws IOException if one is unfit or for another role. Its last good contents stay in use,
+   *     and a change of the other is still taken up
    */
   public synchronized boolean reload() throws IOException {
-    Reading found = read();
+    try {
+      return takeUp(read());
+    } catch (IOException unfit) {
+      if (trust != null) {
+        takeUpOneAlone(trust, unfit);
+      }
+      throw unfit;
+    }
+  }
+
+  private void takeUpOneAlone(Path trusted, IOException ofBoth) {
+    try {
+      takeUp(new Reading(loaded.own(), Pem.read(trusted)));
+    } catch (IOException ofTrust) {
+      ofBoth.addSuppressed(ofTrust);
+    }
+    try {
+      takeUp(new Reading(Pem.read(path), loaded.trusted()));
+    } catch (IOException ofOwn) {
+      ofBoth.addSuppressed(ofOwn);
+    }
+  }
+
+  private boolean takeUp(Reading found) throws IOException {
     if (found.equals(loaded)) {
       return false;
     }
