@@ -11,19 +11,20 @@ Three hosts inherit 78,000 records beside 2,500 activations a second, on eight c
 
 A model's measurements of 6a788332 had 36, 31 and 31 s to nine tenths of the records, with a p99 in the worst second of 155, 114 and 85 ms. A quarter at once had 9, 9 and 9 s, with 412, 182 and 313 ms.
 
-| One run each, in turn | Nine tenths after, s | Steady p99, ms | The worst 5 s | The worst second |
+| The runs took turns | Nine tenths after, s | Steady p99, ms | The worst 5 s | Times steady |
 |---|---|---|---|---|
-| A quarter at once | 9 | 30 | 239 | 373 |
-| **An eighth at once** | 11 | 36 | 51 | 83 |
-| A shared ramp, doubling every 2 s from 1%, to a quarter | 14 | 44 | 199 | 350 |
-| The same, to an eighth | 17 | 45 | 142 | 233 |
+| A quarter at once | 9; 5; 5 | 30; 17; 22 | 239; 83; 66 | 8.0; 4.9; 3.0 |
+| **An eighth at once** | 11; 8; 9 | 36; 18; 19 | 51; 34; 65 | 1.4; 1.9; 3.4 |
+| A shared ramp, doubling every 2 s from 1%, to a quarter | 14; 10 | 44; 16 | 199; 38 | 4.5; 2.4 |
+| The same, to an eighth | 17 | 45 | 142 | 3.2 |
 
+The machine was quieter after each one's first run. The ramp missed the 12 s in two runs of three. **An eighth won, but met the goal of 1.5 times only once.** The runs had the other changes to the signals, but not its making up for stalls.
 The worst 5 s is the mean of five seconds' p99s. The first two seconds are left out, in which the retired cluster's players are refused and move.
 
-A quarter beside seven tenths of the greatest load leaves a thread nearly full, and an eighth does not. A ramp only puts the same share off, and makes the handover longer.
-An eighth is also what 0.4.1 kept to in overload, and is the only one of these that passes all of the scheduler's tests. For those it has to make up for the thread's stalls, up to 64 ms.
+A quarter beside seven tenths of the greatest load leaves a thread nearly full, and an eighth does not. A ramp only puts the same share off: a handover of full size would spend nearly all its time at the top.
+An eighth is also what 0.4.1 kept to in overload, and it passes the scheduler's tests of both the waits and the time. For those it has to make up for the thread's stalls, up to 64 ms.
 
-**Not shown:** that an eighth is enough at full size. An heir's host takes 325,000 records there. At the rate above that is about 130 s, and the optimizing compiler may or may not bring it under 90. A handover that claims do not feel still gets up to half of the thread.
+**Not shown:** that an eighth is enough at full size. An heir's host takes 325,000 records there. At the rate above that is 110 to 150 s, and the optimizing compiler may or may not bring it under 90. A handover that claims do not feel still gets up to half of the thread.
 
 ## Why the directory is shipped again
 

@@ -41,6 +41,9 @@ It is the rule of renting or buying: a verdict costs a repair, so a spell is wai
 Counting a repair that is still under way kept a lasting sickness waiting while repair was paused, and failed two tests. A host that takes twice as long as makes a peer quiet does not wait for any of this.
 The first demotion waits for the same score, or each spell that was waited out would move primaries instead.
 
+A cluster of mixed releases was tried once, with a leader and the slow host on 0.5.0. That leader's gradual verdict had left the host 148 replicas, and its successor placed them all elsewhere at once. No answer was wrong.
+But the writes' p99 stayed at 557 ms, against 45 in calm. An earlier repair was still under way at the throttled rate, so presumably the host stayed where it was a second copy. **That rule still has writes wait for a slow host**, until those shards are mended.
+
 ## Strain
 
 Five hosts at 4,800 activations a second lose one, while two are robbed of 25 and 15%. A quarter to a third of the cores idle. Half of the windows were strained, nearly all by refusals for a peer, and the share fell to 3%.
