@@ -7,7 +7,7 @@ Four signals mistook something else for load, and each fed the next: a slow foll
 |---|---|---|
 | A follower's wait, in `Arrears` | One stall, many times over | The time that the last as much work took |
 | Strain, which halves repair's share | Stalls, waits for other hosts, and refusals for them | A standing queue at this thread or disk |
-| "Overloaded", which bars demotions | A loop that is over 80% busy. One went from 52 to 83% with a fifth more load, while its waits halved | Turning claims away |
+| "Overloaded", which bars demotions | A loop that is over 80% busy. One went from 52 to 83% with a fifth more load, while its waits halved | Refusing calls for its own queue |
 | A handover's overdue share | Nothing: it began at 0.25% regardless | [Gone](handover-race.md) |
 
 All figures of real hosts are from one machine that ran much else, with eight cores for the lab, the quick compiler only, and uneven keys. Six hosts in six racks stand for a cell. No answer was wrong. Nothing here ran at full size.
@@ -116,6 +116,8 @@ In the first column the records and the held room leave nothing, and only moving
 | Local p99, ms | 101 | 102 | 106 |
 
 Nothing was shed in those. At 8,000 a second, with the machine at its busiest, five of the six loops were running or waiting for a core for three quarters of the time or more. About 20 calls were shed for 100 activations, with this change and without.
+
+With all the changes, `audit/run repair` passed in its one run: 8,003 grants a second with none refused, where 0.5.0 refused 75,000 to 99,000. The rack was whole after 28 s, and the least free disk was 116% of the bound. The local p99 of the whole run was 987 ms.
 
 ## Saves in a lasting overload
 

@@ -10,4 +10,4 @@
 
 **Cost.** A small handover is felt, where its first 20 s were not.
 
-**Tests.** `WorkSchedulerTest.aHandoverThatClientsFeelAtEitherEndHasItsEighthAtOnceAndNeverMore`. `aHandoverThatIsFeltKeepsTheWaitsWithinAFifthAndStillAdvances` was expected to fail, and now passes.
+**Tests.** `WorkSchedulerTest.aHandoverThatClientsFeelAtEitherEndHasItsEighthAtOnceAndNeverMore`. `aHandoverThatIsFeltKeepsTheWaitsWithinAFifthAndStillAdvances` was expected to fail, and now passes. Clients that feel a handover four times as keenly still wait over half as long again, which `aHandoverThatIsFeltKeenlyKeepsTheWaitsWithinAHalf` expects.

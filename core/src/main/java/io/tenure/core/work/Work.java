@@ -24,7 +24,7 @@ public enum Work {
   /** Moving records and directory entries between clusters. */
   HANDOVER(Manner.DUE, 0.5),
   /** Rewriting the log for an erasure, which an operator awaits. */
-  PURGE(Manner.DUE, 0.5),
+  PURGE(Manner.DUE, 0.04, 0.5),
   /** Moving objects into or out of the group. */
   BULK(Manner.PRESSING, 0.04),
   /** Shipping an added cluster its share of the directory, for which nobody waits. */

@@ -181,6 +181,42 @@ class WorkSchedulerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "retirement-is-felt: a handover has an eighth, however much clients feel that",
+      withExceptions = AssertionError.class)
+  void aHandoverThatIsFeltKeenlyKeepsTheWaitsWithinAHalf() {
+    List<Long> waits = claimsWaitLongerBy(8);
+    thread.run(10 * SECOND, 20 * MICRO);
+    long steady = p99(waits);
+    waits.clear();
+    keepBusy(Work.HANDOVER);
+
+    thread.run(20 * SECOND, 20 * MICRO);
+
+    assertThat((double) p99(waits) / steady).isLessThan(1.5);
+  }
+
+  @Test
+  void aHostThatRefusesOnlySavesIsOverloadedAndAPurgeKeepsItsLeastShare() {
+    thread.every(SECOND, work::noteClaim);
+    keepBusy(Work.PURGE);
+    Runnable save =
+        () ->
+            work.run(
+                Work.OWNER,
+                0,
+                Timings.OWNER_PATIENCE_NANOS,
+                () -> Async.of(thread.now += 100 * MICRO));
+    offer(4, 20, save);
+    usedNanos.clear();
+
+    offer(1, 20, save);
+
+    assertThat(work.isOverloaded()).isTrue();
+    assertThat(share(Work.PURGE)).isBetween(0.025, 0.045);
+  }
+
+  @Test
   void onANoisyMachineWhereAllWorkSeemsFeltALargeHandoverStillEndsWithinNinetySeconds() {
     thread.every(100 * MILLI, () -> thread.now += 40 * MILLI);
     thread.every(SECOND / 10, () -> work.noteClientsAfar(true));

@@ -5,10 +5,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
+import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardState;
 import io.tenure.core.work.Work;
 import io.tenure.sim.group.SimClient;
@@ -47,6 +51,7 @@ class StrainedClusterTest {
   private final Random dice = new Random(SEED);
   private final DoubleSummaryStatistics shortShare = new DoubleSummaryStatistics();
   private final List<Machine<Node>> overloaded = new ArrayList<>();
+  private final List<String> saved = new ArrayList<>();
   private SimClient game;
   private long mostAtOneCopy;
 
@@ -58,7 +63,9 @@ class StrainedClusterTest {
     group.awaitServing();
     game = group.client("use");
     for (int made = 0; made < OBJECTS; made++) {
-      world.await(game.mint("inventory").then(held -> game.writeAndRelease(held, STATE)));
+      Holding held = world.await(game.mint("inventory"));
+      world.await(game.writeAndRelease(held, STATE));
+      saved.add(held.id());
     }
     // Until the leader is no longer new, and the hosts have their full share.
     world.runFor(ofSeconds(25));
@@ -137,6 +144,56 @@ class StrainedClusterTest {
     play(ofSeconds(10));
 
     assertThat(shards()).noneMatch(shard -> members(shard).contains(sick.name()));
+  }
+
+  @Test
+  void onBusyThreadsThatRefuseNothingStallsAndSlowSpellsLeaveFewShardsShort() {
+    group.hosts().forEach(host -> host.spaceWork(ofMillis(1)));
+    play(ofSeconds(2));
+
+    for (Machine<Node> host : group.hosts()) {
+      trouble(host);
+      play(ofSeconds(3));
+    }
+
+    assertThat(shortShare.getAverage()).isLessThan(0.05);
+    assertThat(world.probe("shard_host_demoted")).isLessThan(5);
+  }
+
+  @Test
+  void aSlowHostKeepsTheOldRecordsOfTheShardsThatItLeftSoAnotherDiskCanBeLost() {
+    keepImporting();
+    world.await(group.node("use").layout().pause(true));
+    Machine<Node> sick = group.hosts().get(7);
+    Sickness.LATE.afflict(sick);
+    play(ofSeconds(10));
+    world.runFor(ofSeconds(90));
+    List<ShardState> left =
+        shards().stream()
+            .filter(shard -> shard.getCompleteCount() < 3)
+            .filter(shard -> shard.getPlacement().getTable() != ShardId.DIRECTORY)
+            .toList();
+
+    assertThat(left).isNotEmpty().noneMatch(shard -> members(shard).contains(sick.name()));
+    assertThat(sick.get().store().replicas())
+        .filteredOn(replica -> replica.bytes() >= STATE.size())
+        .map(Store.Replica::id)
+        .containsAll(
+            left.stream().map(shard -> ShardId.of(shard.getPlacement()).packed()).toList());
+
+    String complete = left.getFirst().getComplete(0);
+    Machine<Node> lost =
+        group.hosts().stream().filter(host -> host.name().equals(complete)).findAny().orElseThrow();
+    world.await(group.node("use").layout().throttle(100 * BYTES_PER_SECOND));
+    world.await(group.node("use").layout().pause(false));
+    lost.kill();
+    lost.disk().wipe();
+    lost.start();
+    world.runFor(ofSeconds(30));
+    for (String id : saved) {
+      Holding held = world.await(game.activate("inventory", id, Claim.FAIL));
+      assertThat(held.contents().getState()).isEqualTo(STATE);
+    }
   }
 
   @Test
