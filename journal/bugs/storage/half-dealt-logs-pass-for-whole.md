@@ -16,7 +16,7 @@ A host refuses to start if the set that it would open is missing or unfinished. 
 | Delete the marks after `store.loops` is written | A mark would then have to be overlooked whenever `store.loops` names its set, also if that file was copied back |
 
 The first version refused a drained host after a deal that had succeeded: logs that get no replica had no files. So each new log now also gets an empty high-water file.
-In 0.5.0 such a host went on with its old logs, which the deal had just marked as retired, so it took its folder for one that was put back. If it is upgraded in that state it is refused, and needs an empty folder.
+In 0.5.0 such a host went on with its old logs, which the deal had just marked as retired, so it took its folder for one that was put back. If it is upgraded in that state it is refused, as a model tester saw: the same files are left when 0.5.0 is killed in a deal and its old logs are deleted. The refusal names the way out for that case, which is to delete `store.loops`.
 
 **A lead beside it.** A folder that was copied back is told by its files' times, which the host looks at only after the deal. A deal replaces `store.loops`, may write the old log's last page again, and dooms the old files. So it can remove that evidence.
 That was read, and not shown to give a wrong answer. Such a folder now keeps its count until its host has been admitted, as one with a torn log does.

@@ -36,6 +36,10 @@ public final class Logs {
   /** An empty file, made once no release that knows only one log can run on the folder. */
   private static final String MAY_REDEAL = "store.past-0.4";
 
+  private static final String LOGS_GONE =
+      "its whole logs are gone, and those that a change of --loops has left may lack objects;"
+          + " put the deleted files back, or move the folder away and start with an empty one";
+
   private static final Pattern FILE =
       Pattern.compile("(?:log|mark|store\\.reached)-\\w+(?:\\.loop\\d+of(\\d{1,2}))?");
 
@@ -71,13 +75,15 @@ public final class Logs {
             stated != null
                 ? stated.byteAt(0)
                 : !found.isEmpty() ? found.getFirst() : files.isEmpty() ? wanted : 1);
-    boolean isUnfinished =
-        files.stream().anyMatch(name -> name.startsWith(DEALING) && logs.has(name));
-    if (isUnfinished || !(found.isEmpty() || found.contains(logs.count()))) {
+    if (files.stream().anyMatch(name -> name.startsWith(DEALING) && logs.has(name))) {
+      throw new Refusal(ErrorCode.INVALID, LOGS_GONE);
+    }
+    // Release 0.5.0 left such a folder too when it had no replica to deal, and then ran on it.
+    if (!found.isEmpty() && !found.contains(logs.count())) {
       throw new Refusal(
           ErrorCode.INVALID,
-          "its whole logs are gone, and those that a change of --loops has left may lack objects;"
-              + " put the deleted files back, or move the folder away and start with an empty one");
+          "%s. Only if nobody has deleted a file, and 0.5.0 changed this host's loops while it held nothing, delete files/%s instead"
+              .formatted(LOGS_GONE, COUNT));
     }
     return logs;
   }

@@ -104,7 +104,12 @@ class RedealTest {
 
     run(_ -> {});
     assertThatThrownBy(() -> Logs.in(machine.get().disk(), 9))
-        .hasMessageContaining("its whole logs are gone");
+        .hasMessageContaining("its whole logs are gone")
+        .hasMessageContaining("delete files/store.loops");
+
+    machine.kill();
+    machine.disk().wipe("store.loops"::equals);
+    assertThat(openWhole()).isOne();
   }
 
   @Test
