@@ -61,7 +61,7 @@ Changes and metadata could wait a second for their echo, as rows do, which would
 
 A replica is still dropped, and so a shard lost if that happens on every disk, where:
 
-- a frame and its echo are both ruined, or a committed change and its line in the ledger, as by a bad stretch of several pages;
+- a frame and its echo are both ruined, or a committed change and its line in the ledger, as by a bad stretch of several pages ([an attempt](../../far-copies.md));
 - both copies of an older segment's header are, which share a sector ([fixed in 0.4.1](segment-header-loses-replicas.md));
 - a frame has no echo yet: in the log's last page, if the marks' copy and the parity are ruined too, or after a copied tail in the last write before a crash.
 
