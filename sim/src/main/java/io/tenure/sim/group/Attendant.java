@@ -24,10 +24,10 @@ final class Attendant {
   /** How long a witness may be without a leader before an operator stops counting on it. */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  /** How often a machine had been booted and put back when it was last seen to serve. */
-  private record Seen(int boots, int restores) {
+  /** How often a machine had been booted, wiped and put back when it was last seen to serve. */
+  private record Seen(int boots, int wipes, int restores) {
     static Seen now(Machine<?> host) {
-      return new Seen(host.boots(), host.disk().restores());
+      return new Seen(host.boots(), host.disk().wipes(), host.disk().restores());
     }
   }
 
@@ -59,7 +59,7 @@ final class Attendant {
   }
 
   private Seen seenOf(Machine<Node> host) {
-    return seen.getOrDefault(host, new Seen(0, 0));
+    return seen.getOrDefault(host, new Seen(0, 0, 0));
   }
 
   private void look(Machine<Node> host) {
