@@ -12,8 +12,16 @@ public interface OlderCopies {
   boolean mayUndo(Call kept, Call undone, Call answer);
 
   /**
+   * Whether disks may have been put back. A snapshot can end in the midst of an owner's writes, and
+   * what goes on in their place may be another cluster's copy, which begins no era.
+   */
+  default boolean followPutBacks() {
+    return false;
+  }
+
+  /**
    * Whether the answer shows the state that some owner left, and all that later owners did may be
-   * undone. No owner's calls are ever undone in part.
+   * undone. Only a put-back undoes an owner's calls in part.
    *
    * @param precedes picks the calls that the answer should otherwise reflect
    */
@@ -34,7 +42,10 @@ public interface OlderCopies {
     List<Call> later = acknowledged.stream().filter(call -> supersedes(call, kept)).toList();
     return !later.isEmpty()
         && later.stream()
-            .allMatch(call -> call.epoch() > kept.epoch() && mayUndo(kept, call, answer));
+            .allMatch(
+                call ->
+                    (followPutBacks() || call.epoch() > kept.epoch())
+                        && mayUndo(kept, call, answer));
   }
 
   private static boolean supersedes(Call call, Call kept) {

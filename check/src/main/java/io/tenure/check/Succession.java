@@ -98,7 +98,7 @@ final class Succession {
   /** A copy that was kept begins a new era, so that no epoch is given out twice. */
   private boolean goesOnFromOlderCopy(Call grant) {
     return last != null
-        && grant.era() > last.era()
+        && (grant.era() > last.era() || olderCopies.followPutBacks())
         && olderCopies.explain(grant, calls, call -> call.epoch() < grant.epoch());
   }
 

@@ -21,6 +21,10 @@ final class ControllerWatch {
         .onChange(changed -> node.ports().scheduler().soon(() -> compare(host, node)));
   }
 
+  void forget(String cluster) {
+    first.values().removeIf(sighting -> sighting.host().cluster().equals(cluster));
+  }
+
   private void compare(Machine<Node> host, Node node) {
     var moment = new Moment(node.controller().clusterId(), node.controller().position());
     var here = new Sighting(host, List.copyOf(node.shards().map().states()).hashCode());

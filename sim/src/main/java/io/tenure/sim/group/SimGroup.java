@@ -235,6 +235,11 @@ public final class SimGroup {
     attendant.dismiss();
   }
 
+  /** The cluster's controller was put back, and so gives its later positions out again. */
+  public void forgetMapsOf(String cluster) {
+    controllers.forget(cluster);
+  }
+
   /** For timing large groups, where comparing every host's map at each change takes hours. */
   public void skipComparingMaps() {
     comparesMaps = false;

@@ -63,7 +63,7 @@ final class Aftershocks {
       // For its last moments it takes objects in, and no standby hears of that.
       Duration start = dice.millis(1, 8_000);
       Duration uncopied = dice.millis(500, 6_000);
-      impose(start, uncopied, () -> dropCopiesFrom(dark));
+      impose(start, uncopied, () -> dropCopiesFrom(world.network(), dark));
       impose(start.plus(uncopied), outage, () -> group.isolate(group.site(dark)));
       world.after(start.plus(uncopied), () -> operators.respondToOutage(dark));
     }
@@ -89,14 +89,12 @@ final class Aftershocks {
     return Duration.ofNanos(Math.max(0, endNanos - world.nowNanos()));
   }
 
-  private SimNetwork.Fault dropCopiesFrom(String cluster) {
-    return world
-        .network()
-        .drop(
-            flight ->
-                flight.from().cluster().equals(cluster)
-                    && flight.body() instanceof ClusterRequest request
-                    && request.hasCopy());
+  static SimNetwork.Fault dropCopiesFrom(SimNetwork network, String cluster) {
+    return network.drop(
+        flight ->
+            flight.from().cluster().equals(cluster)
+                && flight.body() instanceof ClusterRequest request
+                && request.hasCopy());
   }
 
   private void impose(Duration after, Duration length, Supplier<SimNetwork.Fault> inflict) {

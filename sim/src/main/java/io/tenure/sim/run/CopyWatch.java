@@ -1,6 +1,7 @@
 package io.tenure.sim.run;
 
 import com.google.protobuf.ByteString;
+import io.tenure.check.Call;
 import io.tenure.core.Node;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ObjectClass;
@@ -14,7 +15,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Checks that saved means placed, from the disks and knowing nothing of their format: each state
@@ -29,6 +32,11 @@ final class CopyWatch {
   /** By serial number, the hosts that have synced the state. */
   private final List<Set<Machine<Node>>> copies = new ArrayList<>();
 
+  private record Sync(int serial, String cluster) {}
+
+  private final Map<Sync, NavigableSet<Long>> syncedUs = new HashMap<>();
+  private final Map<Long, Integer> serialsByDigest = new HashMap<>();
+
   CopyWatch(SimGroup group) {
     this.group = group;
     group.watchDisks(this::scan);
@@ -37,8 +45,15 @@ final class CopyWatch {
   /** A state that no other write has. */
   ByteString stamp(int padding) {
     var state = ByteBuffer.allocate(STAMP_BYTES + padding).putInt(MARK).putInt(copies.size());
+    serialsByDigest.put(Call.digest(state.clear()), copies.size());
     copies.add(new HashSet<>());
-    return ByteString.copyFrom(state.clear());
+    return ByteString.copyFrom(state);
+  }
+
+  /** Whether a disk of the cluster took in the state with that digest between those times. */
+  boolean wasSynced(long digest, String cluster, long fromUs, long untilUs) {
+    var times = syncedUs.get(new Sync(serialsByDigest.getOrDefault(digest, -1), cluster));
+    return times != null && !times.subSet(fromUs, true, untilUs, true).isEmpty();
   }
 
   /** A class may have changed while the write was under way, so its laxest form so far counts. */
@@ -83,6 +98,9 @@ final class CopyWatch {
         int serial = bytes.getInt(at + 4);
         if (serial >= 0 && serial < copies.size()) {
           copies.get(serial).add(host);
+          syncedUs
+              .computeIfAbsent(new Sync(serial, host.cluster()), _ -> new TreeSet<>())
+              .add(group.world().nowNanos() / 1000);
         }
       }
     }

@@ -186,6 +186,7 @@ final class Faults {
           HISTORY,
           LOOPS,
           CELLS,
+          RECOVERIES,
           SLOW_HANDOVER ->
           throw new IllegalArgumentException(kind + " is brought about elsewhere");
     };

@@ -86,7 +86,7 @@ record Plan(
     }
   }
 
-  static Plan roll(Dice dice, Set<Trouble> allowed) {
+  static Plan roll(Dice dice, Set<Trouble> allowed, Settings.ColdStart coldStart) {
     boolean disaster = dice.oneIn(16) && allowed.contains(Trouble.DISASTER);
     boolean turnover = !disaster && dice.oneIn(12) && allowed.containsAll(TURNOVER);
     var sites = new ArrayList<Site>();
@@ -126,16 +126,7 @@ record Plan(
             dice.oneIn(5) && !disaster ? 2 : 3,
             false,
             List.of("at most 1 per rack", DISK_RULE));
-    Settings usual = Settings.DEFAULTS;
-    // The usual hour before a cluster may be abandoned would outlast every run.
-    var settings =
-        new Settings(
-            usual.gossipInterval(),
-            usual.sessionTtl(),
-            usual.hostLease(),
-            usual.standing(),
-            troubles.contains(Trouble.ABANDON) ? Duration.ofSeconds(5) : usual.isolationLimit(),
-            !dice.oneIn(5));
+    Settings settings = settings(troubles.contains(Trouble.ABANDON), !dice.oneIn(5), coldStart);
     return new Plan(
         sites,
         joined,
@@ -150,6 +141,25 @@ record Plan(
         dice.oneIn(8) && !turnover ? 8 : 1,
         dice.oneIn(40) ? Limits.STATE_BYTES : 9000,
         SimDisk.USUAL_LATENCY.multipliedBy(dice.pick(List.of(1, 1, 8, 40))));
+  }
+
+  /** Small clusters, since such a run is long. All its faults are its {@link Mishaps}. */
+  static Plan ofRecoveries(Dice dice, Settings.ColdStart coldStart) {
+    List<String> all = REGIONS.subList(0, dice.pick(List.of(4, 4, 5)));
+    return new Plan(
+        all.stream().map(name -> new Site(name, 3, 3)).toList(),
+        all.subList(0, dice.between(3, all.size() - 1)),
+        dice.pick(List.of(1, 1, 2)),
+        List.of(SimGroup.INVENTORY, SimGroup.ESCROW),
+        settings(true, true, coldStart),
+        EnumSet.of(Trouble.RECOVERIES),
+        all,
+        0,
+        Duration.ZERO,
+        40,
+        1,
+        0,
+        SimDisk.USUAL_LATENCY);
   }
 
   /** The same, with a first cluster that has cells, or soon gets them, and most of the faults. */
@@ -186,6 +196,20 @@ record Plan(
         .anyMatch(each -> each.isFault() && each != Trouble.DISASTER && !HARMLESS.contains(each));
   }
 
+  private static Settings settings(
+      boolean abandons, boolean forwardOnReceipt, Settings.ColdStart coldStart) {
+    Settings usual = Settings.DEFAULTS;
+    // The usual hour before a cluster may be abandoned would outlast every run.
+    return new Settings(
+        usual.gossipInterval(),
+        usual.sessionTtl(),
+        usual.hostLease(),
+        usual.standing(),
+        abandons ? Duration.ofSeconds(5) : usual.isolationLimit(),
+        forwardOnReceipt,
+        coldStart);
+  }
+
   private static Set<Trouble> someOf(Set<Trouble> allowed, Dice dice, int rarity) {
     var troubles = EnumSet.noneOf(Trouble.class);
     for (Trouble trouble :
@@ -196,7 +220,8 @@ record Plan(
                 Trouble.TRANSFERS,
                 Trouble.HISTORY,
                 Trouble.LOOPS,
-                Trouble.CELLS))) {
+                Trouble.CELLS,
+                Trouble.RECOVERIES))) {
       if (dice.oneIn(trouble == Trouble.MEMBERSHIP ? 2 : rarity)) {
         troubles.add(trouble);
       }
@@ -228,7 +253,11 @@ record Plan(
   }
 
   String describe() {
-    return "hosts/racks %s, joined %s, %d shards, %d s of %s in %s"
-        .formatted(sites, joined, shards, span.toSeconds(), troubles, exposed);
+    String faults =
+        allows(Trouble.RECOVERIES)
+            ? troubles.toString()
+            : "%d s of %s in %s".formatted(span.toSeconds(), troubles, exposed);
+    return "hosts/racks %s, joined %s, %d shards, %s, cold-start %s"
+        .formatted(sites, joined, shards, faults, settings.coldStart());
   }
 }

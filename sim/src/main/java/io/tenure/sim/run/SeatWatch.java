@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * primaries of a healed group. What earlier holders have yet to hand over does not count.
  */
 final class SeatWatch {
+  static final String INVARIANT = "HELD_IN_ONE_SEAT";
+
   private record Name(int table, String id) {}
 
   private final ChainIndex chains;
@@ -68,7 +70,7 @@ final class SeatWatch {
           Integer other = seats.put(new Name(table, key.id()), key.subject());
           if (other != null && other != key.subject()) {
             throw new BrokenInvariant(
-                "HELD_IN_ONE_SEAT",
+                INVARIANT,
                 "%s of table %d is held in seats %d and %d"
                     .formatted(key.id(), table, other, key.subject()));
           }

@@ -1,6 +1,7 @@
 package io.tenure.sim.run;
 
 import io.tenure.check.Call;
+import io.tenure.core.Settings;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.Seat;
 import io.tenure.sim.group.BrokenInvariant;
@@ -36,6 +37,7 @@ public final class SeededRun {
   private static final int MOST_LOOPS = 4;
   private static final int CELLS_ONE_IN = 80;
   private static final int HISTORY_ONE_IN = 5;
+  private static final int RECOVERIES_ONE_IN = 10;
 
   /** Most past bugs lay where two features met, so a market has more of both. */
   private static final int EITHER_BESIDE_A_MARKET_ONE_IN = 4;
@@ -55,16 +57,25 @@ public final class SeededRun {
   private final @Nullable Market market;
   private final @Nullable FeedCheck feeds;
   private final @Nullable LargeSite large;
+  private @Nullable Recoveries recoveries;
 
   /**
    * Prepares a run.
    *
-   * @param allowed the troubles among which the seed may choose
+   * @param among the troubles among which the seed may choose
    */
-  public SeededRun(long seed, Set<Trouble> allowed) {
+  public SeededRun(long seed, Set<Trouble> among) {
     this.seed = seed;
     dice = new Dice(new SplittableRandom(~seed));
-    Plan usual = Plan.roll(dice, allowed);
+    boolean recovers =
+        among.contains(Trouble.RECOVERIES)
+            && (among.size() == 1
+                || new Dice(new SplittableRandom(seed * 53)).oneIn(RECOVERIES_ONE_IN));
+    Set<Trouble> allowed = recovers ? EnumSet.of(Trouble.RECOVERIES) : among;
+    Settings.ColdStart coldStart =
+        new Dice(new SplittableRandom(seed * 59)).pick(List.of(Settings.ColdStart.values()));
+    Plan usual =
+        recovers ? Plan.ofRecoveries(dice, coldStart) : Plan.roll(dice, allowed, coldStart);
     var builders = new Dice(new SplittableRandom(seed * 47));
     plan =
         allowed.contains(Trouble.CELLS) && builders.oneIn(CELLS_ONE_IN)
@@ -123,10 +134,13 @@ public final class SeededRun {
 
   public Outcome run() {
     Outcome.Failure failure = failureOf(this::play);
-    // A wrong answer is the graver failure, and often the cause of the other.
     Outcome.Failure wrong =
         failureOf(
             () -> {
+              if (recoveries != null) {
+                recoveries.check();
+                return;
+              }
               group.check(losses::mayUndo, steadyClusters());
               losses.check();
               if (feeds != null) {
@@ -149,7 +163,7 @@ public final class SeededRun {
     return new Outcome(
         seed,
         plan.describe(),
-        wrong != null ? wrong : failure,
+        told(gravest(failure, wrong)),
         world.nowNanos() / 1_000_000,
         world.events(),
         group.history().size(),
@@ -157,10 +171,29 @@ public final class SeededRun {
         world.probes());
   }
 
+  /** Two owners come first, and then a wrong answer, which is often the cause of the rest. */
+  private static Outcome.@Nullable Failure gravest(
+      Outcome.@Nullable Failure failure, Outcome.@Nullable Failure wrong) {
+    return wrong == null || (failure != null && failure.kind().equals(SeatWatch.INVARIANT))
+        ? failure
+        : wrong;
+  }
+
+  private Outcome.@Nullable Failure told(Outcome.@Nullable Failure failure) {
+    return failure == null || recoveries == null
+        ? failure
+        : new Outcome.Failure(failure.kind(), failure.evidence() + "\n" + recoveries.story());
+  }
+
   private void play() {
     world.trace().note(plan.describe());
     build();
     var load = new Workload(group, dice, plan);
+    if (plan.allows(Trouble.RECOVERIES)) {
+      recoveries = new Recoveries(load, plan);
+      recoveries.play();
+      return;
+    }
     var operators = new Operators(group, dice, plan);
     var faults = new Faults(group, dice, plan, operators);
     if (feeds != null) {

@@ -41,6 +41,10 @@ final class ShardLosses {
     return NOT_BESIDE.stream().noneMatch(plan::allows);
   }
 
+  static boolean isOfStore(String file) {
+    return file.startsWith("log-") || file.startsWith("mark-");
+  }
+
   /** Later losses mostly follow before the handover of the last has ended. */
   void start() {
     double spanMs = plan.span().toMillis();
@@ -79,7 +83,7 @@ final class ShardLosses {
     for (Machine<Node> host : hosts) {
       boolean running = host.running();
       host.kill();
-      host.disk().wipe(file -> file.startsWith("log-") || file.startsWith("mark-"));
+      host.disk().wipe(ShardLosses::isOfStore);
       if (running) {
         host.start();
       }

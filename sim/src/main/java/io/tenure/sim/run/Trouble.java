@@ -41,7 +41,8 @@ public enum Trouble {
   TRANSFERS,
   HISTORY,
   LOOPS,
-  CELLS;
+  CELLS,
+  RECOVERIES;
 
   /** Whether it is something that breaks, and not an operator's doing. */
   boolean isFault() {

@@ -40,6 +40,9 @@ class SeededRunTest {
             "configuration_settled_by_waiting",
             "grant_revoked",
             "handover_from_standbys",
+            "operator_put_back",
+            "operator_gather",
+            "operator_keep_older",
             "call_write_unknown",
             "call_write_stale_epoch");
   }

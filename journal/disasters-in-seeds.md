@@ -1,0 +1,46 @@
+# Seeds that put back, gather and give up
+
+**The problem.** Model testers found three ways to two owners on real hosts of 0.5.0, and one to an older state, after 2,013 seeds had passed. No seed had ever said `--gather` or `--put-back`.
+`disaster` strikes once, with a controller as old as its shards, and bars every other loss.
+
+## The design
+
+`recoveries` is a run of its own, on four or five clusters of three hosts. Widening `disaster` was not tried: its judge explains each loss by the configuration's record of rebuilds, which is the reasoning that was wrong.
+
+| Part | Does |
+|---|---|
+| `Mishaps` | Draws one to three losses and up to two outages, each of a few steps, and interleaves them. Words come late, and often while another cluster is cut off |
+| `Region` | Strikes one cluster, and knows the truth about it |
+| `Runbook` | Gives the next command of the manual. Its words are true, and it says `--keep-older` only when asked |
+| `Travellers` | Moves some hundred objects, each seldom. One order of faults so meets many orders of moves |
+| `LossLedger` | Excuses an older state or `LOST` only if a fault destroyed a copy of the latest state, and an operator then agreed. It knows the copies from stamps in the bytes that disks synced |
+
+A seed costs about 2.5 s of one core, for 270 simulated seconds.
+
+## Wrong guesses
+
+| Guess | What the seeds showed |
+|---|---|
+| Steps in a random order, with changes between them, are enough | 2 of 400 seeds had two owners on 0.5.0, and none by a put-back. For 21 s after a retirement every change is refused, so the "other change" seldom happened. With operators who wait, and outages drawn inside a loss, it was 12 of 400 |
+| A kept copy always begins an era | Not when a gathered copy goes on after another cluster's put-back. The checker now allows that, and a tenancy that is undone in part, only in runs with a put-back |
+| Only a cluster that synced a state can lose it | An heir that has only asked can too, as the promises say |
+| A deletion is lost only with its own cluster | A minted id's is lost with its first home |
+| Witnesses catch a put-back of a retired cluster | Not if it went dark within 3 s of the snapshot: two owners, as "What no host can know" says. Under `witnesses`, seeds put back only clusters that have been heard |
+| Runbooks end while any retired cluster is dark | Not if half of the joined clusters were rebuilt. They wait for it, or for `--ignore-silent` |
+
+The first sweep also found a new bug, in 3 of 400 seeds: a gathered tombstone said `NOT_FOUND` of an object that had been made elsewhere, and lost there.
+
+## The model
+
+`sim/src/test/java/io/tenure/sim/model` is a model's first draft, rewritten with types in place of packed integers. Both gave the same number of states and the same verdict in nine searches, of 22,538 to 3,506,628 states.
+The draft's random walks and its shrinking of stories were left out. `RecoveryModelTest` takes 10 s.
+It has the two lines of defence as they were designed, and not the core's later refusal of unconfirmed records.
+
+A model's measurements of 6a788332, with the draft. The digits are clusters, moves, changes, losses, snapshots and breaks.
+
+| Rule | Bounds, exhausted | Result |
+|---|---|---|
+| 0.5.0 | rack 422101, 421200; cluster 422101 | Older states, and two objects |
+| No `known_version` | rack 421200 | Two objects |
+| Both lines | rack 422111, 421201, 312200; cluster 321201, 422101 | Clean, in 103 million states |
+| The second line alone | rack 422101, 312200 | Older states, never two objects |
