@@ -104,6 +104,25 @@ class SetAsideTest {
   }
 
   @Test
+  void aLaterRebuildSetsAsideOneOfTwoObjectsThatAnOlderHeirLeft() {
+    stage =
+        new Stage(
+            new World(1),
+            3,
+            group -> group.hosts().forEach(host -> host.install(Release.V0_5)),
+            List.of("a", "b", "c", "d"));
+    stage.put("d", "escrow", PROTECTED, "new");
+    stage.rebuild("a");
+    keepAsAnOlderHeirDid(PROTECTED);
+    upgrade("a", "b", "c", "d");
+
+    stage.rebuild("d");
+    stage.awaitHandover("b");
+
+    assertThat(rivals("escrow", PROTECTED)).containsExactlyInAnyOrder("old", "new, set aside");
+  }
+
+  @Test
   void aStateThatWasSetAsideOutlastsARebuildAndARetirement() {
     giveWay(0);
 

@@ -107,6 +107,19 @@ public final class Fences {
                         || seat.getJoinedVersion() >= each.getVersion());
   }
 
+  /**
+   * Whether a record that these rebuilds doubt may be one of two that an older heir left of one id.
+   * The other then looks just like the end of a forgotten move.
+   */
+  public static boolean mayMeetASecondObject(
+      ConfigurationOrBuilder configuration, List<Rebuild> doubting) {
+    return configuration.getRebuildsList().stream()
+        .filter(earlier -> earlier.getFencedFrom() != earlier.getVersion())
+        .anyMatch(
+            earlier ->
+                doubting.stream().anyMatch(each -> each.getVersion() > earlier.getVersion()));
+  }
+
   /** Whether an heir before 0.5.1 may have judged its records, beside a list superseded then. */
   static boolean olderHeirsMayHaveRead(Rebuild rebuild, long supersededIn) {
     long fencedFrom = rebuild.getFencedFrom();
