@@ -73,9 +73,15 @@ class PutBackPastAHandoverTest {
         () -> {
           stage.retire("c", "a", "b");
           stage.awaitHandover("c");
-          String tag = stage.await(stage.client("c").look("inventory", "p")).getTag();
           stage.await(
-              stage.client("c").update("inventory", "p", tag, ByteString.copyFromUtf8("new")));
+              stage
+                  .client("c")
+                  .post(
+                      "inventory",
+                      "p",
+                      "key",
+                      stage.world.wallMillis(),
+                      ByteString.copyFromUtf8("gift")));
           stage.group.change("c", new ConfigChange.Add(A));
           stage.awaitHandover("c");
           dark.add(stage.darken("b"));
@@ -87,7 +93,8 @@ class PutBackPastAHandoverTest {
     dark.getFirst().heal();
     stage.awaitHandover("c");
 
-    assertThat(stage.shown("c", "inventory", "p")).isEqualTo("new");
+    Holding held = stage.hold("c", "inventory", "p");
+    assertThat(stage.await(stage.client("c").inbox(held)).getLettersList()).hasSize(1);
   }
 
   private void takeANewSeat(NewSeat way) {

@@ -4,6 +4,7 @@ import static io.tenure.sim.objects.Forgetting.ESCROW;
 import static io.tenure.sim.objects.Forgetting.INVENTORY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
@@ -17,6 +18,7 @@ import io.tenure.core.shard.Change;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
+import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.Request;
@@ -30,6 +32,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Cluster a wrongly keeps an old copy while the object is stranded in d. That takes an older
@@ -167,6 +170,45 @@ class SetAsideTest {
 
   @Test
   void aProtectedRecordThatAnOlderHeirIgnoredGivesWayAfterTheUpgrade() {
+    giveWayOnceUpgraded("a", "b", "c");
+
+    assertThat(statesAside("b", ESCROW)).containsExactly("new");
+    assertOneObject("escrow", PROTECTED);
+  }
+
+  @Test
+  void anOlderHeirMayNotRecallAStateThatWasSetAside() {
+    giveWayOnceUpgraded("a", "b");
+    new Forgetting(stage).stallSweeps();
+    stage.retire("a", "b", "c");
+    stage.run(30);
+
+    assertThatThrownBy(() -> rivals("escrow", PROTECTED)).hasMessageContaining("upgrade that");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "deleted-mint-stays-aside: an erasure that finds no object leaves no mark",
+      withExceptions = AssertionError.class)
+  void aStateThatWasSetAsideGoesOnceItsForgottenMintIsErased() {
+    String id = mintInTheFirstShard();
+    keepWrongly(id, 0).run();
+    stage.await(stage.client("a").delete(stage.hold("a", "inventory", id)));
+    stage.run(120);
+
+    var erasure =
+        Activate.newBuilder()
+            .setClassName("inventory")
+            .setId(id)
+            .setSession(stage.await(stage.client("a").session()))
+            .setRequest(1_000);
+    stage.raw("a", Request.newBuilder().setActivate(erasure.setErase(true)));
+    stage.run(70);
+
+    assertThat(statesAside("b", INVENTORY)).isEmpty();
+  }
+
+  private void giveWayOnceUpgraded(String... upgraded) {
     stage =
         new Stage(
             new World(1),
@@ -195,13 +237,10 @@ class SetAsideTest {
     stage.run(30);
     stage.rebuild("a");
     keepAsAnOlderHeirDid(PROTECTED);
-    upgrade("a", "b", "c");
+    upgrade(upgraded);
 
     dark.heal();
     stage.awaitHandover("b");
-
-    assertThat(statesAside("b", ESCROW)).containsExactly("new");
-    assertOneObject("escrow", PROTECTED);
   }
 
   private void giveWay(int creations) {
