@@ -124,6 +124,7 @@ models are not in this repository.
 
 | Entry | Decision |
 |---|---|
+| [far-copies](far-copies.md) | Echoes stay near their frames, as a far copy breaks two bounds |
 | [store](store.md) | One log with an index in memory, raced against RocksDB |
 | [store-damage](store-damage.md) | A replica that may have lost a frame is dropped, not rolled back; a last write is mended from parity |
 | [shared-flush](shared-flush.md) | The log is written in rounds, and a commit mark shares its flush |
@@ -195,6 +196,7 @@ models are not in this repository.
 
 | Entry | Decision |
 |---|---|
+| [disasters-in-seeds](disasters-in-seeds.md) | Seeds draw put-backs, gatherings and give-ups amid outages, and so find second owners |
 | [simulator](simulator.md) | Faults come as ambushes, and planted bugs show what a sweep can find |
 | [disasters-beside-outages](disasters-beside-outages.md) | An outage and a slow handover last through a disaster, and no id may be held in two seats |
 | [tests-on-other-seeds](tests-on-other-seeds.md) | Scripted tests are run on other seeds, to show which pass by luck |

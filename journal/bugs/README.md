@@ -537,6 +537,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A dry run overlooked letters](recovery/dry-run-overlooks-letters.md)
 - [A group has only 511 eras](recovery/eras-run-out.md)
 - [A mark that 0.2.0 wrote too early was believed](recovery/false-finished-mark.md)
+- [A gathering dropped one copy of an id that was held twice, in silence](recovery/gather-drops-second-copy.md)
 - [A gathering beside a dark cluster stopped a group of three](recovery/gather-needs-both-others.md)
 - [After disks were put back, a saved name passed for a new one](recovery/gather-says-not-found.md)
 - [A gathered tombstone said `NOT_FOUND` of an object that was made later, and lost](recovery/gathered-tombstone-is-not-found.md)
@@ -621,6 +622,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A ruined pin closed its shard until it was given up](recovery/ruined-pin-needs-give-up.md)
 - [Two unconfirmed candidates gave way to each other](recovery/seats-point-at-each-other.md)
 - [Records that were sent to an heir were written off with it](recovery/sent-to-an-abandoned-heir.md)
+- [Two gaps in the states that are set aside](recovery/set-aside-beside-old-hosts.md)
 - [A rebuilt cluster took a silent seat for empty, and objects got two owners](recovery/silent-seat-is-taken-for-empty.md)
 - [A look said `NOT_FOUND` of an object that moved meanwhile](recovery/stale-blank-is-not-found.md)
 - [The list of stranded names was empty, and exited 0, once a lone cluster had been rebuilt](recovery/stranded-list-empty-after-rebuild.md)
