@@ -119,6 +119,10 @@ Nothing was shed in those. At 8,000 a second, with the machine at its busiest, f
 
 With all the changes, `audit/run repair` passed in its one run: 8,003 grants a second with none refused, where 0.5.0 refused 75,000 to 99,000. The rack was whole after 28 s, and the least free disk was 116% of the bound. The local p99 of the whole run was 987 ms.
 
+## All together
+
+With every change but the counting of refused saves, one run each: the lost rack at 8,000 a second shed nothing, with a local p99 of 167 ms. The repair beside robbed hosts took 6.6 s, or 1.7 times as long for each replica as with no load, and shed 0.1 calls for 100 activations. The retirement had nine tenths after 9 s, with a p99 of 47 ms in its worst second.
+
 ## Saves in a lasting overload
 
 In the scheduler's model [saves wait 540 ms](no-claim-quota.md), where 0.4.1's quota kept them under 150. A quota of calls has to climb after each stall. So [this try](../experiments/even-claims/README.md) held claims to the share of the thread's *time* that they had lately had, which a slow spell does not change.
