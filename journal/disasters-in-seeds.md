@@ -17,6 +17,23 @@
 
 A seed costs about 2.5 s of one core, for 270 simulated seconds.
 
+## What the seeds find
+
+With `--only recoveries`, on the core of 6a788332. Failures were assigned to bugs by reading their stories.
+
+| Bug | Of seeds 1 to 189 | An earlier draft of the draws, of 600; its seeds no longer replay |
+|---|---|---|
+| `gather-forgets-stranded` | 38 and 159, with two owners | 4 with two owners |
+| `put-back-forgets-stranded` | 14 and 51, with older states | 3 with two owners |
+| `gather-forgets-given-up` | 47 | 3 |
+| `later-seat-is-not-awaited` | **None** | **None** |
+| All failures | 5 | 24 |
+
+The last bug was also sought on that core with `known_version` ignored, so that the others could not hide it: in 404 seeds, in 1,650 of earlier drafts, and in 60 with its steps in a fixed order. None found it.
+In three of those runs, no object had made both moves at the right times. Moves now favour objects that were just granted, which did not suffice. The model and `StrandedBesideARebuildTest` cover it.
+
+On the fix, 309 seeds passed, and 700 of a slightly earlier draft. With `every-ended-seat-is-excused` planted, which makes every mark wrong, 9 of 97 seeds gave an older state and none two owners: the second line held.
+
 ## Wrong guesses
 
 | Guess | What the seeds showed |
