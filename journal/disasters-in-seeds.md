@@ -61,3 +61,11 @@ A model's measurements of 6a788332, with the draft. The digits are clusters, mov
 | No `known_version` | rack 421200 | Two objects |
 | Both lines | rack 422111, 421201, 312200; cluster 321201, 422101 | Clean, in 103 million states |
 | The second line alone | rack 422101, 312200 | Older states, never two objects |
+
+## What the judge still excuses
+
+A second reader, a model, found three things that `LossLedger` lets pass and the manual forbids. So the seeds above say more about second owners than about needless losses.
+
+- Once any copy of the latest state is destroyed, `--keep-older` may serve any older state, and not only the newest that is left.
+- A protected write may be undone or lost once any two clusters have been struck, even if both its standbys are intact.
+- An unused or deleted name may be `LOST` in any run that has a loss, even before it.

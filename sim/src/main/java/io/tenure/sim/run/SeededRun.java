@@ -65,6 +65,13 @@ public final class SeededRun {
    * @param among the troubles among which the seed may choose
    */
   public SeededRun(long seed, Set<Trouble> among) {
+    this(
+        seed,
+        among,
+        new Dice(new SplittableRandom(seed * 59)).pick(List.of(Settings.ColdStart.values())));
+  }
+
+  SeededRun(long seed, Set<Trouble> among, Settings.ColdStart coldStart) {
     this.seed = seed;
     dice = new Dice(new SplittableRandom(~seed));
     boolean recovers =
@@ -72,8 +79,6 @@ public final class SeededRun {
             && (among.size() == 1
                 || new Dice(new SplittableRandom(seed * 53)).oneIn(RECOVERIES_ONE_IN));
     Set<Trouble> allowed = recovers ? EnumSet.of(Trouble.RECOVERIES) : among;
-    Settings.ColdStart coldStart =
-        new Dice(new SplittableRandom(seed * 59)).pick(List.of(Settings.ColdStart.values()));
     Plan usual =
         recovers ? Plan.ofRecoveries(dice, coldStart) : Plan.roll(dice, allowed, coldStart);
     var builders = new Dice(new SplittableRandom(seed * 47));

@@ -2,6 +2,7 @@ package io.tenure.sim.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.core.Settings;
 import io.tenure.sim.world.TraceProvider;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -11,9 +12,14 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SeededRunTest {
   private static final Set<Trouble> ALL = EnumSet.allOf(Trouble.class);
+
+  /** A seed that draws recoveries has no other trouble, so they have a range of their own. */
+  private static final Set<Trouble> USUAL = EnumSet.complementOf(EnumSet.of(Trouble.RECOVERIES));
 
   /** The child process of the replay test. */
   public static void main(String[] args) {
@@ -30,7 +36,7 @@ class SeededRunTest {
 
   @Test
   void aFixedRangeOfSeedsKeepsEveryPromiseAndReachesTheRarePaths() throws InterruptedException {
-    Sweep.Summary summary = Sweep.run(1, 100, ALL, Set.of(), 4, outcome -> {});
+    Sweep.Summary summary = Sweep.run(1, 100, USUAL, Set.of(), 4, outcome -> {});
     assertThat(summary.failures()).isEmpty();
     assertThat(summary.probes())
         .containsKeys(
@@ -40,11 +46,17 @@ class SeededRunTest {
             "configuration_settled_by_waiting",
             "grant_revoked",
             "handover_from_standbys",
-            "operator_put_back",
-            "operator_gather",
-            "operator_keep_older",
             "call_write_unknown",
             "call_write_stale_epoch");
+  }
+
+  @Test
+  void aFixedRangeOfRecoveriesKeepsEveryPromise() throws InterruptedException {
+    var recoveries = EnumSet.of(Trouble.RECOVERIES);
+    Sweep.Summary summary = Sweep.run(1, 16, recoveries, Set.of(), 4, outcome -> {});
+    assertThat(summary.failures()).isEmpty();
+    assertThat(summary.probes())
+        .containsKeys("operator_put_back", "operator_gather", "operator_keep_older");
   }
 
   /** Among all troubles, about one seed in a thousand has a disaster and nothing else. */
@@ -64,9 +76,10 @@ class SeededRunTest {
     assertThat(alone).isEqualTo(6);
   }
 
-  @Test
-  void aRackThatHasJustComeBackHasEveryShard() {
-    assertThat(new SeededRun(605_929, ALL).run().failure()).isNull();
+  @ParameterizedTest
+  @EnumSource
+  void aRackThatHasJustComeBackHasEveryShard(Settings.ColdStart coldStart) {
+    assertThat(new SeededRun(605_929, USUAL, coldStart).run().failure()).isNull();
   }
 
   /** Another JVM has other identity hashes, and another order for its immutable sets. */
