@@ -29,11 +29,14 @@ import io.tenure.core.wire.SurveyReply;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -119,8 +122,8 @@ public final class Operator {
         .map(survey -> (seat, type) -> survey.saves(seat.getClusterId(), type.getTable()));
   }
 
-  /** Each other joined cluster that does not serve just now, and why, as a sentence's clause. */
-  public Async<List<String>> idleOthers() {
+  /** Why each other joined cluster that does not serve just now is idle, by its name. */
+  public Async<Map<String, String>> idleOthers() {
     return surveyor
         .survey(List.of())
         .map(
@@ -128,8 +131,12 @@ public final class Operator {
                 Seats.joined(survey.configuration()).stream()
                     .filter(seat -> seat.getClusterId() != parts.clusterId())
                     .filter(seat -> !survey.serves(seat.getClusterId()))
-                    .map(seat -> seat.getCluster() + " " + survey.whyIdle(seat.getClusterId()))
-                    .toList());
+                    .collect(
+                        Collectors.toMap(
+                            Seat::getCluster,
+                            seat -> survey.whyIdle(seat.getClusterId()),
+                            (first, _) -> first,
+                            TreeMap::new)));
   }
 
   private Async<Done> admit(ChangeRequest request) {

@@ -7,6 +7,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.core.shard.ShardMap;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.StringJoiner;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -32,11 +33,13 @@ public record GiveUpGuard(
         .map(
             idle -> {
               if (!idle.isEmpty()) {
+                var why = new StringJoiner("; ");
+                idle.forEach((name, reason) -> why.add(name + " " + reason));
                 throw new Refusal(
                     ErrorCode.CONFLICT,
-                    ("nothing was changed: gathering needs every joined cluster, or it could stop the whole group, and %s."
-                            + " First bring back what is dark or waits, or `tenure config retire` it")
-                        .formatted(String.join("; ", idle)));
+                    ("nothing was changed: gathering needs every joined cluster, and without %s it could stop the whole group."
+                            + " First bring back what is idle, or `tenure config retire` it: %s")
+                        .formatted(String.join(", ", idle.keySet()), why));
               }
               return Done.DONE;
             });
