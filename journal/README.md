@@ -12,7 +12,7 @@ models are not in this repository.
 ## Bugs
 
 [The index of bugs](bugs/README.md) has an entry for each, by area.
-[Known issues](../docs/known-issues.md) lists those that are open, and [cost-of-the-fixes](cost-of-the-fixes.md) times those of 0.3.1 together, as [cost-of-closing-the-losses](cost-of-closing-the-losses.md) does the first of 0.4.0, and [cost-of-0-4-1](cost-of-0-4-1.md) those of 0.4.1.
+[Known issues](../docs/known-issues.md) lists those that are open, and [cost-of-the-fixes](cost-of-the-fixes.md) times those of 0.3.1 together, as [cost-of-closing-the-losses](cost-of-closing-the-losses.md) does the first of 0.4.0, [cost-of-0-4-1](cost-of-0-4-1.md) those of 0.4.1, and [cost-of-0-5-1](cost-of-0-5-1.md) those of 0.5.1.
 [restored-checks](restored-checks.md) tells of the tests that had been weakened, and [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md) of those that depended on timing.
 
 ## Across clusters
