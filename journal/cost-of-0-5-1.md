@@ -3,7 +3,7 @@
 Fixes touched the request path, so 55040362 (new) was timed against the last release, 6a788332
 (old). On hosts that had just started, the new commit's saves took about 9% longer and
 17% more of the hosts' CPU. The runs are too short and scattered to establish that, and they
-do not show that the fixes are free. **The cost on warm hosts was not measured.**
+do not show that the fixes are free. Warm cycles showed no difference, in runs that were too scattered to show a small one.
 
 ## Method
 
@@ -69,6 +69,13 @@ The limit of 62 s was about what a run needs, and it cut off four of the six.
 | Old, 3 | cut off | | |
 | New, 1 to 3 | cut off | | |
 
+They were then run again with no such limit, on another such machine.
+
+| | CPU for a cycle, µs | Cycles a second | Activation's p99, ms |
+|---|---|---|---|
+| Old | 88.7, 118.9, 66.3 | 52,380, 39,410, 65,690 | 46.9, 69.1, 27.4 |
+| New | 95.2, 86.7, 79.4 | 46,910, 49,860, 54,950 | 45.6, 39.9, 36.4 |
+
 ## What follows
 
 - The new commit's median wait is longer in 10 of 12 rows, and its CPU greater in 10. The
@@ -82,12 +89,11 @@ The limit of 62 s was about what a run needs, and it cut off four of the six.
 - The CPU includes idle work and compilation, and is about a hundred times a warm cycle's or more. It
   cannot tell dearer requests from a longer warm-up. Clients ran in a fixed order, so they cannot be
   compared with each other either.
-- Nothing follows about cycles. That the limit cut off three new runs and one old one may be chance,
-  or a slower start or load.
+- Every new run of `cycles` lies within the old ones' range, which is nearly twofold.
 
 ## Not measured
 
-`cycles` on the new commit, `light-load`, `survive`, `together`, states of 4 MiB, and saves across
+`light-load`, `survive`, `together`, states of 4 MiB, and saves across
 regions.
 
 An earlier attempt, with ffd8fcbf as the new commit, ran all of `bench/calls/run patches` and then
