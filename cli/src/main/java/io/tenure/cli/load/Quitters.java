@@ -15,12 +15,14 @@ final class Quitters {
   /** One of them, with the positions of the objects that it holds. */
   static final class Quitter {
     final ClientCore server;
+    private final int cluster;
     private final List<Integer> held = new ArrayList<>();
     private int visiting;
     private boolean due;
 
-    private Quitter(ClientCore server) {
-      this.server = server;
+    private Quitter(Servers servers) {
+      server = servers.extra();
+      cluster = servers.cluster();
     }
   }
 
@@ -35,7 +37,7 @@ final class Quitters {
 
   /** Starts the next one. It gets work once it has a session, so no wait includes connecting. */
   void start() {
-    var quitter = new Quitter(site.servers.extra());
+    var quitter = new Quitter(site.servers);
     running.add(quitter);
     quitter.server.awaitSession(Callback.of(session -> current = quitter, failure -> {}));
     site.loop.after(
@@ -51,7 +53,7 @@ final class Quitters {
 
   /** One that will make a visit and say when it has {@link #visited}; null if none is ready. */
   @Nullable Quitter enlist() {
-    if (current == null || current.due) {
+    if (current == null || current.due || current.cluster != site.servers.cluster()) {
       return null;
     }
     current.visiting++;

@@ -13,12 +13,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The game servers that one region's players use. While their own cluster is dark, retired or not
- * yet added, they play in the next one, as a game would send them.
+ * yet added, they play in the first of the next ones that serves, as a game would send them.
  */
 final class Servers {
   /**
@@ -28,13 +28,19 @@ final class Servers {
 
   private static final long CHECK_NANOS = 250_000_000L;
 
-  /** Time for a cluster to give sessions, and for refusals from the last one to come in. */
+  /** Time for a cluster to give sessions. */
   private static final long SETTLING_NANOS = 3_000_000_000L;
 
   private final EventLoop loop;
   private final List<Options> clusters;
   private final List<List<ClientCore>> started = new ArrayList<>();
-  private @Nullable ClientCore scout;
+
+  /**
+   * One for each cluster that was passed over, in order. Old sessions outlast a retirement, but only
+   * a joined cluster opens a new one.
+   */
+  private final List<ClientCore> scouts = new ArrayList<>();
+
   private int current;
   private long movedAt;
   private boolean stopped;
@@ -89,8 +95,14 @@ final class Servers {
     return new ClientCore(loop, clusters.get(current));
   }
 
-  void refused(Failure failure) {
-    if (failure.getCode() == ErrorCode.NOT_JOINED && settled()) {
+  /** Which of the clusters is in use. */
+  int cluster() {
+    return current;
+  }
+
+  /** A call may be refused long after the players have left the cluster that it was sent to. */
+  void refused(int cluster, Failure failure) {
+    if (cluster == current && failure.getCode() == ErrorCode.NOT_JOINED) {
       moveOn();
     }
   }
@@ -98,7 +110,7 @@ final class Servers {
   /** Hands over every server, to be closed. */
   Stream<ClientCore> stop() {
     stopped = true;
-    return Stream.concat(started.stream().flatMap(List::stream), Stream.ofNullable(scout));
+    return Stream.concat(started.stream().flatMap(List::stream), scouts.stream());
   }
 
   private void connect(CompletableFuture<Boolean> connected) {
@@ -110,8 +122,10 @@ final class Servers {
                   check();
                 },
                 failure -> {
-                  if (failure.getCode() == ErrorCode.NOT_JOINED && current + 1 < clusters.size()) {
-                    moveOn();
+                  boolean absent =
+                      failure.getCode() == ErrorCode.NOT_JOINED
+                          || failure.getCode() == ErrorCode.UNAVAILABLE;
+                  if (absent && moveOn()) {
                     connect(connected);
                   } else {
                     connected.completeExceptionally(
@@ -125,33 +139,31 @@ final class Servers {
     if (stopped) {
       return;
     }
-    if (settled() && started.get(current).stream().noneMatch(ClientCore::hasSession)) {
+    if (loop.nowNanos() - movedAt > SETTLING_NANOS
+        && started.get(current).stream().noneMatch(ClientCore::hasSession)) {
       moveOn();
     }
-    if (scout != null && scout.hasSession()) {
-      scout.close(() -> {});
-      scout = null;
-      use(0);
-    }
+    IntStream.range(0, scouts.size())
+        .filter(cluster -> scouts.get(cluster).hasSession())
+        .findFirst()
+        .ifPresent(this::use);
     loop.after(CHECK_NANOS, this::check);
   }
 
-  private boolean settled() {
-    return loop.nowNanos() - movedAt > SETTLING_NANOS;
-  }
-
-  private void moveOn() {
-    if (clusters.size() == 1 || stopped) {
-      return;
+  /** False if there is no next cluster. */
+  private boolean moveOn() {
+    if (current + 1 == clusters.size() || stopped) {
+      return false;
     }
-    if (scout == null) {
-      // Old sessions outlast a retirement, but only a joined cluster opens a new one.
-      scout = new ClientCore(loop, clusters.getFirst());
-    }
-    use(current % (clusters.size() - 1) + 1);
+    scouts.add(extra());
+    use(current + 1);
+    return true;
   }
 
   private void use(int cluster) {
+    while (scouts.size() > cluster) {
+      scouts.removeLast().close(() -> {});
+    }
     current = cluster;
     movedAt = loop.nowNanos();
     if (cluster == started.size()) {

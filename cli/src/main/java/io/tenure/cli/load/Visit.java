@@ -32,6 +32,7 @@ final class Visit implements Callback<Holding> {
       Ending ending) {}
 
   private final Site site;
+  private final int cluster;
   private final long due;
   private final Plan plan;
   private final Consumer<@Nullable Holding> onEnd;
@@ -40,6 +41,7 @@ final class Visit implements Callback<Holding> {
   /** {@code onEnd} gets the spent holding, or null if there was no grant. */
   Visit(Site site, long due, Plan plan, Consumer<@Nullable Holding> onEnd) {
     this.site = site;
+    cluster = site.servers.cluster();
     this.due = due;
     this.plan = plan;
     this.onEnd = onEnd;
@@ -55,7 +57,7 @@ final class Visit implements Callback<Holding> {
 
   @Override
   public void failed(Failure failure) {
-    site.servers.refused(failure);
+    site.servers.refused(cluster, failure);
     boolean owned = failure.getCode() == ErrorCode.OWNED;
     site.meter.refused(owned ? Measure.CONTENDED : plan.meant(), due, failure);
     if (failure.getCode() == ErrorCode.NOT_FOUND) {
