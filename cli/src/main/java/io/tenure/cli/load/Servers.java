@@ -36,8 +36,8 @@ final class Servers {
   private final List<List<ClientCore>> started = new ArrayList<>();
 
   /**
-   * One for each cluster that was passed over, in order. Old sessions outlast a retirement, but only
-   * a joined cluster opens a new one.
+   * One for each cluster that was passed over, in order. Old sessions outlast a retirement, but
+   * only a joined cluster opens a new one.
    */
   private final List<ClientCore> scouts = new ArrayList<>();
 
