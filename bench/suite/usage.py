@@ -41,12 +41,16 @@ def micros_each(cpu_nanos: Counter[str], count: int) -> Json:
 
 
 def measure(load: Load) -> Usage:
-    """Waits through the measured window. Flushes and system calls are counted only with `perf`."""
+    return measure_between(load, 0, load.seconds)
+
+
+def measure_between(load: Load, since: int, until: int) -> Usage:
+    """Waits through those seconds. Flushes and system calls are counted only with `perf`."""
     lab = load.lab
-    load.wait_until(0)
+    load.wait_until(since)
     cpu, events = cpu_by_thread(lab), _events(lab)
-    traced = _trace(lab, load.seconds)
-    load.wait_until(load.seconds)
+    traced = _trace(lab, until - since)
+    load.wait_until(until)
     return Usage(cpu_by_thread(lab) - cpu, _events(lab) - events + traced)
 
 

@@ -1,6 +1,5 @@
 """The standard workload on one cluster of many hosts, where calls have little to share."""
 
-import math
 import random
 import time
 from contextlib import AbstractContextManager
@@ -8,16 +7,18 @@ from statistics import mean, median
 
 from suite import usage
 from suite.api import ask
-from suite.bench import Bench, Json, say
+from suite.bench import Bench, Json
 from suite.lab import Lab, classes, group
-from suite.load import offering, preload
+from suite.load import Report, offering, preload
 from suite.machine import cpu_seconds
 from suite.sections.sick import WELL
 
 # The target's 133 activations a second on each host.
 LIGHT_HOSTS = 15
 LIGHT_RATE = 2_000
-LIMIT_P99_MS = 20
+# Fixed, since one bad window would end a search for the greatest rate.
+RATES = (4_000, 8_000, 16_000, 28_000)
+SETTLING_SECONDS = 3
 CALM_SECONDS = 15
 
 
@@ -42,21 +43,20 @@ def light(bench: Bench) -> Json:
 
 
 def capacity(bench: Bench) -> Json:
-    """Activations for each core of nine hosts, at the greatest load with a local p99 of 20 ms."""
-    workload = standard(LIGHT_RATE)
-    with cluster(bench, 9) as lab:
-        _cost(lab, workload | {"rate": 2 * LIGHT_RATE}, 30, 1)
-        best: Json = {}
-        low, high, rate = 0.0, math.inf, 2.0 * LIGHT_RATE
-        while high > 1.2 * low and rate > LIGHT_RATE / 10:
-            cost = _cost(lab, workload | {"rate": rate}, 6, bench.seconds(6, 15), "--skip-preload")
-            say(f"{rate:.0f}/s: local p99 {cost['p99Ms']['local']} ms, {cost['refused']} refused")
-            if cost["p99Ms"]["local"] <= LIMIT_P99_MS and cost["refused"] == 0:
-                low, best = rate, cost
-            else:
-                high = rate
-            rate = 2 * low if high == math.inf else math.sqrt(low * high) if low else high / 2
-    return {"activationsPerCoreSecond": 1e6 / best["cpuMicros"]["all"] if best else 0} | best
+    """What nine hosts serve, how promptly and at what cost, at each of four fixed rates."""
+    step = SETTLING_SECONDS + bench.seconds(10, 20)
+    spans = {rate: (at * step + SETTLING_SECONDS, (at + 1) * step) for at, rate in enumerate(RATES)}
+    workload = standard(LIGHT_RATE) | {
+        "rate": RATES[0],
+        "steps": [{"from": f"{at * step}s", "rate": rate} for at, rate in enumerate(RATES) if at],
+    }
+    with cluster(bench, 9) as lab, offering(lab, workload, 30, step * len(RATES)) as load:
+        used = {rate: usage.measure_between(load, *span) for rate, span in spans.items()}
+        report = load.report()
+    return {
+        str(rate): _step(report, load.start() + since, load.start() + until, used[rate])
+        for rate, (since, until) in spans.items()
+    }
 
 
 def cluster_size(bench: Bench) -> Json:
@@ -104,6 +104,17 @@ def _cost(lab: Lab, workload: Json, warmup: int, seconds: int, *more: str) -> Js
         "p99Ms": report.p99s("local", "write", "generator-lag"),
         "refused": report.refused,
     }
+
+
+def _step(report: Report, since: float, until: float, used: usage.Usage) -> Json:
+    seconds = report.seconds(since, until)
+    served = sum(second["served"] for second in seconds)
+    return {
+        "perSecond": served / len(seconds),
+        "refused": sum(second["refused"] for second in seconds),
+        "localP50Ms": median(second["localP50Ms"] for second in seconds),
+        "worstP99Ms": report.worst_5s(since, until),
+    } | used.each(served)
 
 
 def _at_size(bench: Bench, count: int) -> Json:
