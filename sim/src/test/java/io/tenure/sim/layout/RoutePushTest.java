@@ -1,21 +1,28 @@
 package io.tenure.sim.layout;
 
 import static io.tenure.sim.layout.Rig.BY_RACK;
+import static io.tenure.sim.layout.Rig.CLASS;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.ControlPush;
 import io.tenure.core.wire.ForwardedCall;
 import io.tenure.core.wire.RaftEnvelope;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.Hold;
+import io.tenure.protocol.wire.Request;
+import io.tenure.protocol.wire.Response;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +107,68 @@ class RoutePushTest {
 
     writes.forEach(rig.world::await);
     assertThat(forwarded[0]).isZero();
+  }
+
+  @Test
+  void callsThatGoRoundTheirPrimaryLeaveASilentHostAsSoonAsItsShardsDo() {
+    Machine<Node> silent = follower();
+    Machine<Node> primary = rig.hosts().getFirst();
+    var games = new LinkedHashMap<SimClient, Holding>();
+    for (int name = 0; games.size() < 40; name++) {
+      if (leads(primary, Ids.shard(Ids.hash("far" + name), 16))) {
+        SimClient game = rig.group.client("use");
+        games.put(game, rig.world.await(game.activate(CLASS, "far" + name, Claim.FAIL.orCreate())));
+      }
+    }
+    games
+        .keySet()
+        .forEach(game -> rig.world.network().cut(List.of(game.machine()), List.of(primary)));
+    var writes = new ArrayList<Async<?>>();
+    games.forEach((game, object) -> writes.add(game.write(object, "x")));
+    writes.forEach(rig.world::await);
+
+    silent.pause();
+    games.forEach((game, object) -> writes.add(game.write(object, "y")));
+    held.forEach(each -> writes.add(client.write(each, "x")));
+
+    assertDoneSoonAfterItsShardsLeave(silent, writes, ofMillis(50));
+  }
+
+  @Test
+  void aNewPrimaryRefusesNoCallWhileItCommitsWhatTheLastOneLeft() {
+    Machine<Node> silent = follower();
+    int object =
+        IntStream.range(0, held.size())
+            .filter(each -> leads(silent, rig.shardOf(each)))
+            .findFirst()
+            .orElseThrow();
+    var hold =
+        Hold.newBuilder()
+            .setClassName(CLASS)
+            .setId(rig.id(object))
+            .setSession(rig.world.await(client.session()))
+            .setEpoch(held.get(object).epoch());
+    rig.hosts().forEach(host -> host.disk().latency(ofMillis(10)));
+    rig.world.runFor(ofSeconds(1));
+    held.forEach(each -> client.write(each, "x"));
+    rig.world.runFor(ofMillis(5));
+    silent.pause();
+
+    var reads = new ArrayList<Async<Response>>();
+    for (int millis = 0; millis < 600; millis++) {
+      String next = Terms.latest(rig.shards().get(rig.shardOf(object))).getMembers(0).getHost();
+      if (!next.equals(silent.name())) {
+        var read = Request.newBuilder().setRead(hold);
+        reads.add(client.raw(rig.host(next), read.setRoutesPosition(position())));
+      }
+      rig.world.runFor(ofMillis(1));
+    }
+
+    assertThat(rig.world.await(Async.all(reads))).isNotEmpty().noneMatch(Response::hasFailure);
+  }
+
+  private long position() {
+    return rig.group.node("use").controller().position();
   }
 
   private boolean leads(Machine<Node> host, int shard) {

@@ -182,7 +182,9 @@ public final class ShardService implements Shards {
       return ports.scheduler().nowNanos() - rosterChangedNanos < FAILOVER_NANOS;
     }
     ShardState state = views.current().shard(shard.packed());
-    return address.isSameLoop(ports.self().address()) && state != null && state.hasNext();
+    return address.isSameLoop(ports.self().address())
+        && state != null
+        && (state.hasNext() || (failoverWaits.isUnderWay(shard) && !state.getPrimaryFilling()));
   }
 
   @Override
@@ -231,6 +233,8 @@ public final class ShardService implements Shards {
     }
     if (!betweenPrimaries(shard)) {
       failoverWaits.end(shard);
+    } else if (primaries.leads(shard.packed()) && primary(shard) == null) {
+      failoverWaits.begin(shard);
     }
     Replica replica = replicas.find(shard.packed());
     ShardState state = views.current().shard(shard.packed());
