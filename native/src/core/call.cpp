@@ -23,7 +23,8 @@ class Call::Attempt final : public Recipient {
         position(call->session().position()),
         primary(call->context().router.routed(call->name_)),
         call_(std::move(call)),
-        link_(link) {}
+        link_(link),
+        by_a_trusted_host_(&link != primary && !call_->context().router.is_relieved(link)) {}
 
   void answered(Response response) override {
     if (call_->concluded_) return;
@@ -51,10 +52,13 @@ class Call::Attempt final : public Recipient {
 
   bool is_routed() const override { return true; }
 
-  // So too for one that went by another host, which will have passed it to the old primary.
+  // So too for one that went by another host, which will have passed it to the old primary, or may
+  // be silent itself.
   bool overtaken() const override {
-    const Link* now = call_->context().router.routed(call_->name_);
-    return primary != nullptr && now != nullptr && now != primary && now != &link_;
+    const Router& router = call_->context().router;
+    const Link* now = router.routed(call_->name_);
+    return (primary != nullptr && now != nullptr && now != primary && now != &link_) ||
+           (by_a_trusted_host_ && router.is_relieved(link_));
   }
 
   const Time sent_at;
@@ -64,6 +68,7 @@ class Call::Attempt final : public Recipient {
  private:
   const std::shared_ptr<Call> call_;
   const Link& link_;
+  const bool by_a_trusted_host_;
 };
 
 Call::Call(std::shared_ptr<Session> session, ObjectName name)

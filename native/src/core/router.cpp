@@ -16,6 +16,8 @@ constexpr size_t kScouts = 8;
 constexpr size_t kWatched = 3;
 /// An older table is taken only after this, for a cluster that was recovered from an old disk.
 constexpr Duration kStaleRoutes = 2s;
+/// By then a host that was silent is no longer in the routes.
+constexpr Duration kRelieved = 5s;
 
 }  // namespace
 
@@ -109,7 +111,8 @@ Link* Router::link_to(const std::string& address) {
 }
 
 bool Router::trusted(Link& link) const {
-  return link.healthy() && (!scouting_ || link.health().heard_at() >= scouted_at_);
+  return link.healthy() && !is_relieved(link) &&
+         (!scouting_ || link.health().heard_at() >= scouted_at_);
 }
 
 Link* Router::other(size_t start, const std::function<bool(Link&)>& fit) const {
@@ -168,6 +171,7 @@ void Router::adopt(const Routes& routes) {
   for (const std::string& host : routes.hosts()) routed_.push_back(link_to(host));
   circle_.follow(routes, routed_);
   hang_up_soon();
+  note_relieved();
   known_ = routed_;
   std::set<Link*> listed(routed_.begin(), routed_.end());
   for (const std::string& seed : seeds_) {
@@ -182,6 +186,25 @@ void Router::adopt(const Routes& routes) {
     // These routes may have come by that very link, so it is freed in a later task.
     ports_.after(0s, [last_use = each->second] {});
     links_.erase(each);
+  }
+}
+
+void Router::note_relieved() {
+  std::vector<bool> leads(routed_.size());
+  for (const auto& [name, shards] : primaries_) {
+    for (const int32_t host : shards) {
+      if (static_cast<size_t>(host) < leads.size()) leads[static_cast<size_t>(host)] = true;
+    }
+  }
+  const std::set<const Link*> before = std::exchange(leading_, {});
+  for (size_t host = 0; host < routed_.size(); host++) {
+    const Link* link = routed_[host];
+    if (leads[host]) {
+      leading_.insert(link);
+      relieved_.erase(link);
+    } else if (before.count(link) != 0 && relieved_.insert(link).second) {
+      ports_.after(kRelieved, [this, link] { relieved_.erase(link); });
+    }
   }
 }
 

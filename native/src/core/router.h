@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -29,6 +30,9 @@ class Router {
   Link& primary(const ObjectName& name);
   /// The object's primary as the routes have it, whether or not it answers. May be null.
   Link* routed(const ObjectName& name) const;
+  /// Whether the host has just lost all its shards. Its cluster does that to a silent host long
+  /// before it drops it from the routes, and before this client could tell.
+  bool is_relieved(const Link& link) const { return relieved_.count(&link) != 0; }
 
   /// Calls `then` once: with true as soon as the object has another primary, or after the delay.
   void await_move(const ObjectName& name, const Link* primary, Duration delay,
@@ -57,6 +61,7 @@ class Router {
   void notice(Response response);
   void offer(const Routes& routes);
   void adopt(const Routes& routes);
+  void note_relieved();
   void end_pause_if_moved(uint64_t number);
   void hang_up_soon();
   void keep_watching(const Routes& routes);
@@ -73,6 +78,8 @@ class Router {
   /// Those and the seeds.
   std::vector<Link*> known_;
   std::unordered_map<std::string, std::vector<int32_t>> primaries_;
+  std::set<const Link*> leading_;
+  std::set<const Link*> relieved_;
   Link* current_ = nullptr;
   std::map<uint64_t, Pause> pauses_;
   uint64_t last_pause_ = 0;

@@ -292,16 +292,22 @@ abstract class Call {
     final long position = session.position();
     final @Nullable Link primary = context.router().routed(name);
     private final Link link;
+    private final boolean byATrustedHost;
 
     Attempt(Link link) {
       this.link = link;
+      byATrustedHost = !link.equals(primary) && !context.router().isRelieved(link);
     }
 
-    /** So too for one that went by another host, which will have passed it to the old primary. */
+    /**
+     * So too for one that went by another host, which will have passed it to the old primary, or
+     * may be silent itself.
+     */
     @Override
     public boolean overtaken() {
       Link now = context.router().routed(name);
-      return primary != null && now != null && !now.equals(primary) && !now.equals(link);
+      return (primary != null && now != null && !now.equals(primary) && !now.equals(link))
+          || (byATrustedHost && context.router().isRelieved(link));
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.Routes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses a host for each request. Routes only save a hop, since any host passes a call on. */
@@ -35,6 +37,9 @@ final class Router {
 
   private static final long HANG_UP_NANOS = 2_000_000_000L;
 
+  /** By then a host that was silent is no longer in the routes. */
+  private static final long RELIEVED_NANOS = 5_000_000_000L;
+
   private record Pause(ObjectName name, @Nullable Link primary, Runnable moved) {}
 
   private final ClientPorts ports;
@@ -48,6 +53,8 @@ final class Router {
   private final List<Link> watched = new ArrayList<>();
   private final Map<Link, Integer> racks = new LinkedHashMap<>();
   private final Circle circle;
+  private Set<Link> leading = Set.of();
+  private final Set<Link> relieved = new HashSet<>();
 
   /** By address, the last table that a watched host sent, to which its changes apply. */
   private final Map<String, Routes> lastTold = new HashMap<>();
@@ -119,6 +126,14 @@ final class Router {
     return index >= 0 && index < routed.size() ? routed.get(index) : null;
   }
 
+  /**
+   * Whether the host has just lost all its shards. Its cluster does that to a silent host long
+   * before it drops it from the routes, and before this client could tell.
+   */
+  boolean isRelieved(Link link) {
+    return relieved.contains(link);
+  }
+
   /** Runs one of the two: as soon as the object has another primary, or after the delay. */
   void awaitMove(
       ObjectName name, @Nullable Link primary, long delayNanos, Runnable moved, Runnable expired) {
@@ -187,7 +202,7 @@ final class Router {
   }
 
   private boolean trusted(Link link) {
-    return link.healthy() && (!scouting || link.heardSince(scoutedAt));
+    return link.healthy() && !isRelieved(link) && (!scouting || link.heardSince(scoutedAt));
   }
 
   private @Nullable Link other(int start, Predicate<Link> fit) {
@@ -281,6 +296,7 @@ final class Router {
     hangUpSoon();
     primaries.clear();
     routes.getClassesList().forEach(shards -> primaries.put(shards.getClassName(), shards));
+    noteRelieved();
     var listed = new LinkedHashSet<>(routed);
     seeds.forEach(seed -> listed.add(link(seed)));
     known = List.copyOf(listed);
@@ -292,6 +308,25 @@ final class Router {
       if (!listed.contains(link) && link.idle()) {
         all.remove();
         link.close("it left the cluster");
+      }
+    }
+  }
+
+  private void noteRelieved() {
+    var leads = new BitSet();
+    for (Routes.ClassRoutes shards : primaries.values()) {
+      for (int shard = 0; shard < shards.getPrimariesCount(); shard++) {
+        if (shards.getPrimaries(shard) >= 0 && shards.getPrimaries(shard) < routed.size()) {
+          leads.set(shards.getPrimaries(shard));
+        }
+      }
+    }
+    Set<Link> before = leading;
+    leading = leads.stream().mapToObj(routed::get).collect(Collectors.toSet());
+    relieved.removeAll(leading);
+    for (Link link : routed) {
+      if (before.contains(link) && !leading.contains(link) && relieved.add(link)) {
+        ports.after(RELIEVED_NANOS, () -> relieved.remove(link));
       }
     }
   }

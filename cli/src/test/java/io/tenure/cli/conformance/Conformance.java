@@ -20,6 +20,7 @@ import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Failure;
 import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
+import io.tenure.protocol.wire.Routes;
 import io.tenure.protocol.wire.Tenancy;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -1021,6 +1022,57 @@ abstract class Conformance {
     } finally {
       lab.start("eu/h4");
     }
+  }
+
+  @Test
+  void sendsNoCallByAHostThatHasJustLostAllItsShards() {
+    create();
+    var reads = new CopyOnWriteArrayList<Tap.Exchange>();
+    var told = new AtomicInteger();
+    var relievedNanos = new AtomicLong();
+    var relieving = new AtomicBoolean();
+    tap.filter(
+        call -> {
+          if (call.response().hasRoutes()) {
+            int leaders = relieving.get() ? 2 : hosts().size();
+            if (told.getAndSet(leaders) != leaders) {
+              relievedNanos.set(System.nanoTime());
+            }
+            return ledBy(leaders, call.response());
+          }
+          // Refusals make a client ask for routes, and perhaps go round the primary.
+          return call.request().hasRead() && reads.add(call) && reads.size() % 3 != 0
+              ? refuse(call, ErrorCode.UNAVAILABLE)
+              : call.response();
+        });
+    Runnable read = () -> assertThat(client.ask("read", id)).startsWith("ok");
+    for (int leaders : List.of(hosts().size(), 2)) {
+      relieving.set(leaders == 2);
+      until(
+          () -> {
+            read.run();
+            assertThat(told).hasValue(leaders);
+          });
+      read.run();
+    }
+
+    reads.clear();
+    IntStream.range(0, 12).forEach(_ -> read.run());
+
+    assertThat(reads)
+        .filteredOn(call -> call.askedNanos() - relievedNanos.get() < TimeUnit.SECONDS.toNanos(4))
+        .allMatch(call -> tap.addresses().indexOf(call.host()) < 2);
+  }
+
+  /** Whole routes, in which only the tap's first so many hosts are primaries. */
+  private Response ledBy(int leaders, Response real) {
+    Routes.Builder routes =
+        Routes.newBuilder()
+            .setPosition(real.getRoutes().getPosition())
+            .addAllHosts(tap.addresses());
+    Routes.ClassRoutes.Builder shards = routes.addClassesBuilder().setClassName("inventory");
+    IntStream.range(0, 8).forEach(shard -> shards.addPrimaries(shard % leaders));
+    return real.toBuilder().setRoutes(routes).build();
   }
 
   static void succeeds(String... command) throws IOException, InterruptedException {

@@ -22,4 +22,7 @@ class InProcessConformanceTest extends JavaConformanceTest {
   /** It has neither primaries nor hosts to kill. Without its annotation, this is no test here. */
   @Override
   void findsThePrimariesAndKeepsItsObjectsWhenAHostDies() {}
+
+  @Override
+  void sendsNoCallByAHostThatHasJustLostAllItsShards() {}
 }

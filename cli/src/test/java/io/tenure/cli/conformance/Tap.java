@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Stands between a client and a lab's hosts. It passes every request on, and edits the answers. */
 final class Tap implements AutoCloseable {
-  /** A notice has an empty request. */
-  record Exchange(Request request, long askedNanos, Response response) {}
+  /** A notice has an empty request. The host is the address that the client knows. */
+  record Exchange(String host, Request request, long askedNanos, Response response) {}
 
   interface Filter {
     /** Returns what the client is to get, or null for nothing. Throwing breaks the connection. */
@@ -45,14 +45,15 @@ final class Tap implements AutoCloseable {
     for (String host : hosts) {
       var listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
       sockets.add(listener);
-      fronts.put(host, "127.0.0.1:" + listener.getLocalPort());
+      String front = "127.0.0.1:" + listener.getLocalPort();
+      fronts.put(host, front);
       int port = Integer.parseInt(host.substring(host.lastIndexOf(':') + 1));
       start(
           () -> {
             while (true) {
               Socket client = listener.accept();
               sockets.add(client);
-              start(() -> relay(client, port), client);
+              start(() -> relay(client, front, port), client);
             }
           },
           listener);
@@ -87,12 +88,12 @@ final class Tap implements AutoCloseable {
     }
   }
 
-  private void relay(Socket client, int port) throws IOException {
+  private void relay(Socket client, String front, int port) throws IOException {
     try (var host = new Socket(InetAddress.getLoopbackAddress(), port)) {
       client.setTcpNoDelay(true);
       host.setTcpNoDelay(true);
       var asked = new ConcurrentHashMap<Long, Exchange>();
-      start(() -> relayAnswers(host, client, asked), client);
+      start(() -> relayAnswers(host, client, front, asked), client);
       var in = new DataInputStream(client.getInputStream());
       byte[] preamble = in.readNBytes(4);
       if (new String(preamble, US_ASCII).equals("TNC1")) {
@@ -104,14 +105,14 @@ final class Tap implements AutoCloseable {
           }
           asked.put(
               request.getId(),
-              new Exchange(request, System.nanoTime(), Response.getDefaultInstance()));
+              new Exchange(front, request, System.nanoTime(), Response.getDefaultInstance()));
           send(host.getOutputStream(), request.toByteArray());
         }
       }
     }
   }
 
-  private void relayAnswers(Socket host, Socket client, Map<Long, Exchange> asked)
+  private void relayAnswers(Socket host, Socket client, String front, Map<Long, Exchange> asked)
       throws IOException, InterruptedException {
     var in = new DataInputStream(host.getInputStream());
     while (true) {
@@ -120,8 +121,8 @@ final class Tap implements AutoCloseable {
       Response passed =
           filter.pass(
               open == null
-                  ? new Exchange(Request.getDefaultInstance(), 0, response)
-                  : new Exchange(open.request(), open.askedNanos(), response));
+                  ? new Exchange(front, Request.getDefaultInstance(), 0, response)
+                  : new Exchange(front, open.request(), open.askedNanos(), response));
       if (passed != null && !forgotten.contains(client)) {
         positionsGiven.add(passed.getLease().getPosition());
         positionsGiven.add(passed.getFailure().getPosition());
