@@ -18,6 +18,8 @@ import io.tenure.core.wire.DirectoryEntry;
 import io.tenure.core.wire.KeeperList;
 import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Parcel;
+import io.tenure.core.wire.ParcelReceipt;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +32,9 @@ import java.util.Set;
 public final class Acceptor {
   /** Open to every proposer without preparing, and below all other ballots. */
   static final long FAST_BALLOT = 1;
+
+  private static final ClusterAnswer ALL_TAKEN =
+      ClusterAnswer.newBuilder().setReceipt(ParcelReceipt.getDefaultInstance()).build();
 
   private final ConfigView configView;
 
@@ -48,6 +53,9 @@ public final class Acceptor {
 
   private Async<ClusterAnswer> answer(ServedShard served, ClusterRequest request) {
     DirectoryCall call = request.getDirectory();
+    if (!call.getPacked().isEmpty()) {
+      return takePacked(served, request);
+    }
     ListChain chain = configView.chain(served.table(), request.getSubject());
     KeeperList current = ConfigView.current(chain);
     int list;
@@ -104,14 +112,39 @@ public final class Acceptor {
     var decisions = new HashMap<String, DirectoryEntry>();
     var left = new HashSet<String>();
     for (Parcel.Item item : items) {
-      if (item.getEntry().getDecided()
-          && item.getEntry().getSince() == configView.losses().entrySince(item.getId())) {
+      if (item.getEntry().getDecided() && isInForce(item.getId(), item.getEntry())) {
         decisions.put(item.getId(), Entries.decision(item.getEntry()));
       } else {
         left.add(item.getId());
       }
     }
     return entries.learn(decisions, check).map(_ -> left);
+  }
+
+  /** Takes none unless it can take all, and the sender then ships them in a parcel. */
+  private Async<ClusterAnswer> takePacked(ServedShard served, ClusterRequest request) {
+    KeeperList current = ConfigView.current(configView.chain(served.table(), request.getSubject()));
+    var entries = new Entries(configView, served, request.getSubject(), Places.keyIndex(current));
+    var decisions = new PackedNames(request.getDirectory().getPacked());
+    return served
+        .pin(current.getInPlaceSince())
+        .then(
+            _ ->
+                Keeping.hasPages(configView)
+                        && decisions.allMatch((name, value) -> belongs(served, name, value))
+                    ? entries
+                        .learn(decisions, () -> requireUpToDate(served, request))
+                        .map(_ -> ALL_TAKEN)
+                    : Async.of(ClusterRpc.DONE));
+  }
+
+  private boolean belongs(ServedShard served, String name, ByteString packed) {
+    return Ids.shard(Ids.hash(name), configView.view().shardCount()) == served.index()
+        && isInForce(name, Entries.unpack(packed));
+  }
+
+  private boolean isInForce(String name, DirectoryEntry decision) {
+    return decision.getSince() == configView.losses().entrySince(name);
   }
 
   private Async<Set<String>> voteAll(KeyBatch batch, Entries entries, ClusterRequest request) {

@@ -110,18 +110,25 @@ record Entries(ConfigView configView, PageTree pages) {
   Async<Done> learn(Map<String, DirectoryEntry> decisions, Runnable check) {
     NavigableMap<ByteString, ByteString> packed = PackedNames.newMap();
     decisions.forEach((name, entry) -> packed.put(ByteString.copyFromUtf8(name), pack(entry)));
+    return learn(PackedNames.of(packed), check);
+  }
+
+  /** The same, for decisions as another keeper's pages have them. */
+  Async<Done> learn(PackedNames decisions, Runnable check) {
     return pages.change(
-        packed.keySet(),
+        decisions,
         locks -> {
           check.run();
-          return add(locks, packed, List.of());
+          return add(locks, decisions, List.of());
         });
   }
 
   /** Moves those of the rows into their pages that are decided and not in use, and counts them. */
   Async<Integer> fold(List<String> names) {
+    NavigableMap<ByteString, ByteString> bare = PackedNames.newMap();
+    names.forEach(name -> bare.put(ByteString.copyFromUtf8(name), ByteString.EMPTY));
     return pages.change(
-        names.stream().map(ByteString::copyFromUtf8).toList(),
+        PackedNames.of(bare),
         locks -> {
           NavigableMap<ByteString, ByteString> packed = PackedNames.newMap();
           var removals = new ArrayList<Change.Single>();
@@ -132,12 +139,11 @@ record Entries(ConfigView configView, PageTree pages) {
               removals.add(new Change.Remove(rowOf(name)));
             }
           }
-          return add(locks, packed, removals).map(_ -> removals.size());
+          return add(locks, PackedNames.of(packed), removals).map(_ -> removals.size());
         });
   }
 
-  private Async<Done> add(
-      KeyBatch locks, NavigableMap<ByteString, ByteString> packed, List<Change.Single> removals) {
+  private Async<Done> add(KeyBatch locks, PackedNames packed, List<Change.Single> removals) {
     return pages.add(
         locks,
         packed,

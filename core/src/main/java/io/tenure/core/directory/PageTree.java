@@ -16,8 +16,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,24 +68,29 @@ record PageTree(ServedShard served, int slot, int list) {
 
   /** Completes once reading these names is unlikely to hold the thread up. */
   Async<?> fetch(Collection<ByteString> names) {
-    return served
-        .primary()
-        .fetch(key(""))
-        .then(
-            _ -> {
-              PackedNames index = index();
-              return Async.all(
-                  names.stream()
-                      .map(name -> keyOfPage(index, name))
-                      .distinct()
-                      .map(served.primary()::fetch)
-                      .toList());
-            });
+    return fetchPages(index -> names.stream().map(name -> keyOfPage(index, name)).distinct());
   }
 
   /** Runs work that may {@link #add} these names, while no other does. */
-  <T> Async<T> change(Collection<ByteString> names, Function<KeyBatch, Async<T>> work) {
-    return served.withKeyLock(key(""), () -> fetch(names).then(_ -> served.withFreeKeys(work)));
+  <T> Async<T> change(PackedNames names, Function<KeyBatch, Async<T>> work) {
+    return served.withKeyLock(
+        key(""),
+        () ->
+            fetchPages(index -> keysOfPages(index.unpack(), names))
+                .then(_ -> served.withFreeKeys(work)));
+  }
+
+  private Async<?> fetchPages(Function<PackedNames, Stream<ByteString>> keysByIndex) {
+    return served
+        .primary()
+        .fetch(key(""))
+        .then(_ -> Async.all(keysByIndex.apply(index()).map(served.primary()::fetch).toList()));
+  }
+
+  private Stream<ByteString> keysOfPages(
+      NavigableMap<ByteString, ByteString> index, PackedNames names) {
+    return names.cutAt(index.navigableKeySet()).keySet().stream()
+        .map(start -> key(requireNonNull(index.get(start)).toStringUtf8()));
   }
 
   /**
@@ -93,29 +100,25 @@ record PageTree(ServedShard served, int slot, int list) {
    */
   Async<Done> add(
       KeyBatch locks,
-      NavigableMap<ByteString, ByteString> names,
+      PackedNames names,
       BinaryOperator<ByteString> merge,
       List<Change.Single> afterwards) {
     NavigableMap<ByteString, ByteString> index = index().unpack();
     var changes = new ArrayList<Change.Single>();
     var rewritten = new ArrayList<Change.Single>();
-    for (ByteString next = names.ceilingKey(ByteString.EMPTY); next != null; ) {
-      Map.Entry<ByteString, ByteString> first = requireNonNull(index.floorEntry(next));
-      ByteString end = index.higherKey(next);
-      ByteString key = take(locks, first.getValue());
+    NavigableSet<ByteString> starts = index.navigableKeySet();
+    for (Map.Entry<ByteString, PackedNames> part : names.cutAt(starts).entrySet()) {
+      ByteString start = part.getKey();
+      ByteString key = take(locks, requireNonNull(index.get(start)));
       PackedNames before = read(key);
       // A split that was cut short leaves names behind, which a later page has too.
-      NavigableMap<ByteString, ByteString> page = between(before.unpack(), first.getKey(), end);
-      between(names, next, end).forEach((name, value) -> page.merge(name, value, merge));
-      PackedNames after = PackedNames.of(page);
-      if (after.bytes().size() > PAGE_BYTES) {
-        splitOff(page, after.bytes().size(), index, locks, changes);
-        after = PackedNames.of(page);
-      }
+      PackedNames page =
+          before.cutAt(starts).getOrDefault(start, PackedNames.NONE).with(part.getValue(), merge);
+      PackedNames after =
+          page.bytes().size() > PAGE_BYTES ? splitOff(page, index, locks, changes) : page;
       if (!after.equals(before)) {
         rewritten.add(write(key, after));
       }
-      next = end == null ? null : names.ceilingKey(end);
     }
     if (!changes.isEmpty()) {
       changes.add(write(key(""), PackedNames.of(index)));
@@ -127,29 +130,20 @@ record PageTree(ServedShard served, int slot, int list) {
         : served.primary().commit(new Change.Batch(changes));
   }
 
-  /** Moves all but the page's first part into new pages. */
-  private void splitOff(
-      NavigableMap<ByteString, ByteString> page,
-      int bytes,
+  /** Moves all but the page's first part into new pages, and gives that part. */
+  private PackedNames splitOff(
+      PackedNames page,
       NavigableMap<ByteString, ByteString> index,
       KeyBatch locks,
       List<Change.Single> changes) {
-    List<ByteString> names = List.copyOf(page.keySet());
-    int parts = Math.ceilDiv(bytes, PAGE_BYTES);
-    for (int part = parts - 1; part > 0; part--) {
-      int at = (int) ((long) names.size() * part / parts);
-      int shared = PackedNames.sharedBytes(names.get(at - 1), names.get(at));
-      ByteString number = ByteString.copyFromUtf8(Integer.toString(index.size()));
-      index.put(names.get(at).substring(0, shared + 1), number);
-      NavigableMap<ByteString, ByteString> moved = page.tailMap(names.get(at), true);
-      changes.add(write(take(locks, number), PackedNames.of(moved)));
-      moved.clear();
+    for (ByteString start : page.startsOfParts(Math.ceilDiv(page.bytes().size(), PAGE_BYTES))) {
+      index.put(start, ByteString.copyFromUtf8(Integer.toString(index.size())));
     }
-  }
-
-  private static NavigableMap<ByteString, ByteString> between(
-      NavigableMap<ByteString, ByteString> items, ByteString from, @Nullable ByteString end) {
-    return end == null ? items.tailMap(from, true) : items.subMap(from, true, end, false);
+    NavigableMap<ByteString, PackedNames> parts = page.cutAt(index.navigableKeySet());
+    PackedNames first = parts.pollFirstEntry().getValue();
+    parts.forEach(
+        (start, moved) -> changes.add(write(take(locks, requireNonNull(index.get(start))), moved)));
+    return first;
   }
 
   /** Only the removal of a slot that this cluster has left can be using the key. */

@@ -4,6 +4,7 @@ import io.tenure.core.config.change.Gone;
 import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.config.change.Places;
 import io.tenure.core.port.Probe;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.ClusterRpc;
 import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.Key;
@@ -83,6 +84,34 @@ public final class Shipper {
    */
   public Async<Set<String>> shipAll(List<Scanned> lot, int list) {
     Places places = places(lot.getFirst().key(), list);
+    List<Scanned> rows = lot.stream().filter(record -> !PageTree.owns(record.key())).toList();
+    List<PackedNames> pages =
+        lot.stream()
+            .filter(record -> PageTree.owns(record.key()) && !record.front().head().isEmpty())
+            .map(page -> new PackedNames(page.front().head()))
+            .toList();
+    if (pages.isEmpty() || !configView.groupRuns(Release.V0_5_1)) {
+      return shipInParcel(lot, places);
+    }
+    var slot = new Slot(configView, rpc, pages.getFirst().firstName());
+    return tellEnough(
+            slot,
+            places,
+            members -> members.stream().map(to -> slot.sendPacked(to, pages)).toList())
+        .then(
+            taken -> {
+              if (taken.contains(false)) {
+                return shipInParcel(lot, places);
+              }
+              probe.count("directory_pages_shipped_packed");
+              for (int left = pages.stream().mapToInt(PackedNames::count).sum(); left > 0; left--) {
+                probe.count("directory_entry_shipped");
+              }
+              return shipInParcel(rows, places);
+            });
+  }
+
+  private Async<Set<String>> shipInParcel(List<Scanned> lot, @Nullable Places places) {
     var leftRows = new HashSet<String>();
     var packed = new HashMap<String, DirectoryEntry>();
     var decisions = Parcel.newBuilder();

@@ -136,6 +136,20 @@ final class Slot {
     return members.stream().map(member -> rpc.sendParcel(member, request)).toList();
   }
 
+  /** Has the member learn pages of this slot. Says whether it took them all. */
+  Async<Boolean> sendPacked(int member, List<PackedNames> pages) {
+    int shards = rpc.shardsOf(member);
+    var answers = new ArrayList<Async<ClusterAnswer>>();
+    for (PackedNames run : PackedNames.deal(pages, each -> Ids.shard(Ids.hash(each), shards))) {
+      var call = DirectoryCall.newBuilder().setStep(Step.LEARN).setPacked(run.bytes());
+      answers.add(
+          rpc.ask(
+              member,
+              request(call).setId(run.firstName()).setPriority(ClusterRequest.Priority.SWEEP)));
+    }
+    return Async.all(answers).map(all -> all.stream().allMatch(ClusterAnswer::hasReceipt));
+  }
+
   boolean hasChanged() {
     return ConfigView.current(configView.chain(ShardId.DIRECTORY, chain.getSubject())).getIndex()
         != current.getIndex();

@@ -134,6 +134,11 @@ public final class ClusterRpc {
     return memory;
   }
 
+  /** How many shards the seat's cluster last said that it has; until then, as many as this one. */
+  public int shardsOf(int seatId) {
+    return bundles.shardsOf(seatId);
+  }
+
   /** Sends a background request with its parcel, and gives the ids that were not taken. */
   public Async<Set<String>> sendParcel(int seatId, ClusterRequest.Builder draft) {
     return Async.attempt(() -> parcels.send(addressed(seatId, draft)));
@@ -335,11 +340,11 @@ public final class ClusterRpc {
     }
     ServedShard served = servedShards.at(shard);
     if (served != null) {
-      if (isBackground(request)) {
-        return bundles.open(served, request, each -> handle(served, each));
-      }
-      Async<ClusterAnswer> answer = handle(served, request);
-      return request.getPatient() && request.getForwarded()
+      Async<ClusterAnswer> answer =
+          isBackground(request)
+              ? bundles.open(served, request, each -> handle(served, each))
+              : handle(served, request);
+      return Shortcuts.isWorthOne(request) && request.getForwarded()
           ? answer.map(plain -> withShortcut(plain, shard))
           : answer;
     }

@@ -15,9 +15,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The hosts that last served other clusters' shards. A busy host's request to a standby takes that
- * host as its contact, so that none need pass it on. One that serves the shard no longer is a
- * contact like any other.
+ * The hosts that last served other clusters' shards. A busy host's request to a standby, or a
+ * parcel for an heir, takes that host as its contact, so that none need pass it on. One that serves
+ * the shard no longer is a contact like any other.
  */
 final class Shortcuts {
   /** Each costs both ends a connection. */
@@ -38,6 +38,11 @@ final class Shortcuts {
     pardon = new Coalesced(scheduler, AVOIDING_NANOS, failed::clear);
   }
 
+  /** Whether a contact that passes the request on should say where it went. */
+  static boolean isWorthOne(ClusterRequest request) {
+    return request.getPatient() || (request.hasAdopt() && request.hasParcel());
+  }
+
   @Nullable Address find(ClusterRequest request) {
     if (request.getVersion() > version) {
       // Former standbys must not keep the places of new ones.
@@ -47,7 +52,7 @@ final class Shortcuts {
     }
     Integer shards = shardsBySeat.get(request.getToSeat());
     // A mint's copy is not patient. But if it went the long way, purges would overtake it.
-    if (shards == null || !(request.getPatient() || request.hasCopy() || request.hasCheckOpen())) {
+    if (shards == null || !(isWorthOne(request) || request.hasCopy() || request.hasCheckOpen())) {
       return null;
     }
     int index = Ids.shard(Ids.hash(request.getId()), shards);
