@@ -11,6 +11,7 @@ import io.tenure.core.record.Standby;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.shard.PrimaryHandle;
+import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Shards;
 import io.tenure.core.wire.Drained;
 import io.tenure.core.work.Agenda;
@@ -48,7 +49,6 @@ public final class BulkHandover {
   private final Ports ports;
   private final Settings settings;
   private final WorkScheduler work;
-  private final Pace pace;
   private final Pace notices;
   private final ConfigView configView;
   private final Shards shards;
@@ -67,15 +67,18 @@ public final class BulkHandover {
   /** The cohorts whose sweeps need the same clusters, of which some may be dark. */
   private record Line(PrimaryHandle primary, List<Integer> readFrom) {}
 
-  /** Those of the sweeps that have yet to end. */
-  private final Set<Task> taken = new HashSet<>();
-
   private final Map<Line, Sweep> unbegun = new HashMap<>();
-  private final Agenda<Sweep> sweeps;
+  private final ShippingTurns turns = new ShippingTurns();
+
+  private final Track ofObjects;
+
+  /** It has other receivers, and later changes wait for it, so it must not wait for the objects. */
+  private final Track ofDirectory;
+
+  private final List<Track> tracks;
   private int takingUp;
   private int ticksToReport;
   private long advancesReported;
-  private boolean progressed;
 
   public BulkHandover(
       Ports ports,
@@ -89,15 +92,15 @@ public final class BulkHandover {
     this.ports = ports;
     this.settings = settings;
     this.work = work;
-    pace = new Pace(ports.scheduler(), work, Work.HANDOVER);
     notices = new Pace(ports.scheduler(), work, Work.URGENT);
     this.configView = configView;
     this.shards = shards;
     this.servedShards = servedShards;
     this.chores = chores;
     this.tally = tally;
-    var terms = new Agenda.Terms(Work.URGENT, SHARDS_AT_ONCE, TICK_NANOS);
-    sweeps = new Agenda<>(ports.scheduler(), work, terms, Sweep::run);
+    ofObjects = new Track();
+    ofDirectory = new Track();
+    tracks = List.of(ofObjects, ofDirectory);
     review = new Coalesced(ports.scheduler(), REVIEW_NANOS, this::review);
     configView.views().onListsChange(review::request);
     shards.onServe(arrived::add);
@@ -112,7 +115,8 @@ public final class BulkHandover {
     review();
     takeUp(List.copyOf(arrived), List.copyOf(cohorts));
     arrived.clear();
-    if (--ticksToReport <= 0 || (progressed && sweeps.isResting())) {
+    if (--ticksToReport <= 0
+        || tracks.stream().anyMatch(track -> track.progressed && track.sweeps.isResting())) {
       report();
     }
   }
@@ -120,9 +124,12 @@ public final class BulkHandover {
   /** A host may serve thousands of shards, so only a new duty has it go through them all. */
   private void review() {
     Set<Duty> before = duties;
-    duties = new LinkedHashSet<>(Duty.all(configView, settings));
-    boolean unhurried = duties.stream().allMatch(duty -> duty.onlyShares(configView));
-    pace.setKind(unhurried ? Work.SHARING : Work.HANDOVER);
+    duties = new LinkedHashSet<>(Duty.all(configView, settings, turns));
+    boolean unhurried =
+        duties.stream()
+            .filter(duty -> duty.table() == ShardId.DIRECTORY)
+            .allMatch(duty -> duty.onlyShares(configView));
+    ofDirectory.pace.setKind(unhurried ? Work.SHARING : Work.HANDOVER);
     cohorts.forEach(cohort -> cohort.retain(duties));
     cohorts.removeIf(Cohort::isEmpty);
     var added = new LinkedHashMap<Cohort.Kind, Cohort>();
@@ -155,10 +162,10 @@ public final class BulkHandover {
     for (Cohort cohort : news) {
       if (cohort.table() == primary.shard().table()) {
         cohort.withOwners().forEach(duty -> Async.attempt(() -> giveNotice(served(primary), duty)));
-        if (taken.add(new Task(primary, cohort))) {
+        if (trackOf(primary).taken.add(new Task(primary, cohort))) {
           Sweep sweep = unbegun.computeIfAbsent(new Line(primary, cohort.readFrom()), Sweep::new);
           if (sweep.cohorts.isEmpty()) {
-            sweeps.add(sweep, 0);
+            sweep.track.sweeps.add(sweep, 0);
           }
           sweep.cohorts.add(cohort);
         }
@@ -172,16 +179,19 @@ public final class BulkHandover {
   }
 
   private void reportIfThrough() {
-    if (progressed && taken.isEmpty() && takingUp == 0) {
+    if (takingUp == 0
+        && tracks.stream().anyMatch(track -> track.progressed && track.taken.isEmpty())) {
       report();
     }
   }
 
   private void report() {
     ticksToReport = 1 + TICKS_BETWEEN_REPORTS / 2 + ports.random().nextInt(TICKS_BETWEEN_REPORTS);
-    boolean advancing = progressed || pace.advances() != advancesReported;
-    advancesReported = pace.advances();
-    progressed = false;
+    long advances = ofObjects.pace.advances() + ofDirectory.pace.advances();
+    boolean advancing =
+        ofObjects.progressed || ofDirectory.progressed || advances != advancesReported;
+    advancesReported = advances;
+    tracks.forEach(track -> track.progressed = false);
     for (Cohort cohort : cohorts) {
       List<Drained> facts =
           advancing || !cohort.swept().isEmpty() ? cohort.facts(configView) : List.of();
@@ -199,16 +209,38 @@ public final class BulkHandover {
     return served;
   }
 
+  private Track trackOf(PrimaryHandle primary) {
+    return primary.shard().table() == ShardId.DIRECTORY ? ofDirectory : ofObjects;
+  }
+
+  /** Sweeps that share a window, and are reported as soon as they are through. */
+  private final class Track {
+    final Pace pace = new Pace(ports.scheduler(), work, Work.HANDOVER);
+    final Agenda<Sweep> sweeps =
+        new Agenda<>(
+            ports.scheduler(),
+            work,
+            new Agenda.Terms(Work.URGENT, SHARDS_AT_ONCE, TICK_NANOS),
+            Sweep::run);
+
+    /** Those of the sweeps that have yet to end. */
+    final Set<Task> taken = new HashSet<>();
+
+    boolean progressed;
+  }
+
   /** One shard's progress with the cohorts that it took up together. */
   private final class Sweep {
     final Line line;
     final PrimaryHandle primary;
+    final Track track;
     final List<Cohort> cohorts = new ArrayList<>(1);
     @Nullable Pass pass;
 
     Sweep(Line line) {
       this.line = line;
       primary = line.primary();
+      track = trackOf(primary);
     }
 
     /** Is refused while any cohort is left. */
@@ -222,7 +254,7 @@ public final class BulkHandover {
                   throw Refusals.unavailable("some records are left");
                 }
                 unbegun.remove(line, this);
-                cohorts.forEach(cohort -> taken.remove(new Task(primary, cohort)));
+                cohorts.forEach(cohort -> track.taken.remove(new Task(primary, cohort)));
                 reportIfThrough();
                 return done;
               });
@@ -239,7 +271,7 @@ public final class BulkHandover {
      */
     private Async<Done> goOn() {
       ServedShard served = served(primary);
-      Async<Pass> ready = pass != null ? Async.of(pass) : pace.inTurn(() -> begin(served));
+      Async<Pass> ready = pass != null ? Async.of(pass) : track.pace.inTurn(() -> begin(served));
       pass = null;
       return ready.then(
           current ->
@@ -264,7 +296,7 @@ public final class BulkHandover {
       return Async.all(given)
           .map(
               done -> {
-                progressed |= !through.isEmpty();
+                track.progressed |= !through.isEmpty();
                 through.forEach(cohort -> cohort.noteSwept(served));
                 return Done.DONE;
               });
@@ -292,7 +324,8 @@ public final class BulkHandover {
           .then(closed -> served.confirm())
           .map(
               confirmed ->
-                  new Pass(pace, served, chores.passOn(served, passing), () -> anyStands(open)));
+                  new Pass(
+                      track.pace, served, chores.passOn(served, passing), () -> anyStands(open)));
     }
 
     private static boolean anyStands(List<Cohort> some) {

@@ -58,7 +58,7 @@ record Duty(
    */
   private static final long STUCK_NANOS = 3 * HandoverTally.HEADWAY_NANOS;
 
-  static List<Duty> all(ConfigView configView, Settings settings) {
+  static List<Duty> all(ConfigView configView, Settings settings, ShippingTurns turns) {
     var duties = new ArrayList<Duty>();
     Gone gone = configView.losses().gone();
     boolean gateIsOpen = Gate.isOpen(configView.group().configuration());
@@ -76,7 +76,7 @@ record Duty(
         boolean due =
             switch (role) {
               case STAND_IN -> isOutwaited(configView, settings, list);
-              case SHIP -> mustShip(configView, chain, list, member);
+              case SHIP -> mustShip(configView, chain, list, member, turns);
               case RECOMMIT, BEQUEATH, CARRY -> true;
             };
         if (due) {
@@ -142,16 +142,17 @@ record Duty(
    * Those who stay leave it to the leavers, unless one of these cannot or does not do it.
    */
   private static boolean mustShip(
-      ConfigView configView, ListChain chain, KeeperList list, int member) {
+      ConfigView configView, ListChain chain, KeeperList list, int member, ShippingTurns turns) {
     Places places = requireNonNull(Places.after(chain, list.getIndex()));
     if (list.getIndex() != configView.unfinished(chain).getLast().getIndex()) {
       return false;
     }
     List<Integer> leavers = places.leavers();
+    long turnNanos = turns.lastedNanos(chain.getSubject(), list.getIndex(), configView.nowNanos());
     return !places.leaversSuffice()
         || leavers.contains(member)
         || leavers.stream().anyMatch(leaver -> cannotShip(configView, leaver))
-        || (configView.heldForNanos(places.to().getInPlaceSince()) > STUCK_NANOS
+        || (turnNanos > STUCK_NANOS
             && leavers.stream().anyMatch(leaver -> showsNoHeadway(configView, leaver)));
   }
 

@@ -20,7 +20,9 @@ public final class Pace {
 
   private static final int FEWEST = 2;
   private static final int AT_FIRST = 8;
-  private static final int MOST = 64;
+
+  /** Half a second of a far region's round trip and two commits, at 32 MiB a second. */
+  private static final int MOST = 128;
 
   /** Two round trips to the farthest region take less, so a longer step has stood in a queue. */
   private static final long PROMPT_NANOS = Duration.ofSeconds(1).toNanos();
@@ -96,7 +98,8 @@ public final class Pace {
 
   private void leave(long weight, long tookNanos) {
     open -= weight;
-    width = Math.clamp(width + (tookNanos < PROMPT_NANOS ? 0.5 : -weight), FEWEST, MOST);
+    double change = tookNanos >= PROMPT_NANOS ? -weight : work.isQueuedAfar() ? -0.5 * weight : 0.5;
+    width = Math.clamp(width + change, FEWEST, MOST);
     startNext();
   }
 

@@ -93,6 +93,7 @@ final class Background {
   private long restedAtNanos;
   private long lastClaimNanos;
   private long clientsAfarNanos;
+  private boolean queuedAfar;
   private Scheduler.@Nullable Timer timer;
   private long timerDueNanos;
 
@@ -150,8 +151,16 @@ final class Background {
     lastClaimNanos = scheduler.nowNanos();
   }
 
-  void noteClientsAfar() {
+  void noteClientsAfar(boolean queued) {
     clientsAfarNanos = scheduler.nowNanos();
+    queuedAfar = queued;
+    if (queued) {
+      headroom.noteFeltAfar();
+    }
+  }
+
+  boolean isQueuedAfar() {
+    return queuedAfar && scheduler.nowNanos() - clientsAfarNanos < CREDIT_NANOS;
   }
 
   /** Whether clients could feel the class's work, here or where it is sent. */
@@ -166,7 +175,11 @@ final class Background {
         switch (kind.manner) {
           case CALL, PRESSING -> headroom.spare();
           case GENTLE -> headroom.unfelt();
-          case DUE -> Math.max(headroom.unfelt(), Math.min(headroom.spare(), MOST_FELT));
+          // With no clients of its own, the receivers' eighths set the pace.
+          case DUE ->
+              hasClients()
+                  ? Math.max(headroom.unfelt(), Math.min(headroom.spare(), MOST_FELT))
+                  : kind.share * headroom.spare() / Headroom.MOST_SPARE;
         };
     return Math.clamp(room, kind.floor, kind.share);
   }

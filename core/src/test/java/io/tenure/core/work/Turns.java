@@ -6,14 +6,14 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /** Each turn is other work of a given length, and then the timers that were due by its end. */
-final class Turns implements Scheduler {
+public final class Turns implements Scheduler {
   private record Task(long due, Runnable work) {}
 
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::due));
   long now;
 
-  void run(long nanos, long turnNanos) {
+  public void run(long nanos, long turnNanos) {
     for (long end = now + nanos; now < end; ) {
       now += turnNanos;
       var due = new ArrayList<Task>();

@@ -114,16 +114,25 @@ class WorkSchedulerTest {
   }
 
   @Test
-  void aHandoverThatClientsFeelAtEitherEndHasItsEighthAtOnceAndNeverMore() {
+  void aHandoverThatAHostsOwnClientsFeelHasItsEighthAtOnceAndNeverMore() {
     keepBusy(Work.HANDOVER);
     assertThat(shareAfter(0, Work.HANDOVER)).isGreaterThan(0.3);
     work.noteClaim();
     assertThat(shareAfter(0, Work.HANDOVER)).isBetween(0.08, 0.125);
 
+    thread.every(SECOND, work::noteClaim);
     thread.every(SECOND / 10, () -> work.noteClientsAfar(true));
     for (int second = 0; second < 60; second++) {
       assertThat(shareAfter(0, Work.HANDOVER)).isBetween(0.06, 0.125);
     }
+  }
+
+  @Test
+  void aSenderWithNoClientsIsNotHeldToTheEighthOfOneBusyReceiver() {
+    thread.every(SECOND / 10, () -> work.noteClientsAfar(true));
+    keepBusy(Work.HANDOVER);
+
+    assertThat(shareAfter(5, Work.HANDOVER)).isBetween(0.3, 0.5);
   }
 
   @Test

@@ -32,6 +32,7 @@ import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Clusters of one host each, named by letters and 80 ms apart, that keep only a directory. */
@@ -62,11 +63,21 @@ final class Rig {
 
   /** Under release 0.2, changes make lists of the kind that its data still has. */
   Rig(long seed, String joined, String spare, Release release) {
+    this(seed, joined, spare, release, 1, 1);
+  }
+
+  Rig(long seed, String joined, String spare, Release release, int shards, int shardsOfSpares) {
     world = new World(seed);
     group = new SimGroup(world, Settings.DEFAULTS);
     names(joined + spare).forEach(cluster -> group.addCluster(cluster, 1, 1));
     group.hosts().forEach(host -> host.install(release));
-    group.init(1);
+    if (shards != shardsOfSpares) {
+      group.hosts().forEach(Machine::start);
+      for (String cluster : names(spare)) {
+        world.await(group.persist(() -> group.node(cluster).controller().init(shardsOfSpares)));
+      }
+    }
+    group.init(shards);
     group.found(names(joined), List.of());
     run(3);
   }
@@ -136,6 +147,17 @@ final class Rig {
 
   SimNetwork.Fault hold(Predicate<Call> filter) {
     return world.network().hold(flight -> matches(flight, filter));
+  }
+
+  void watch(Consumer<Call> watcher) {
+    world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof ClusterRequest request && request.hasDirectory()) {
+                watcher.accept(new Call(flight.from().cluster(), flight.to().cluster(), request));
+              }
+            });
   }
 
   /** The cluster hears nothing of which lists are finished. */

@@ -7,6 +7,7 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.Settings;
+import io.tenure.core.config.change.Chains;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.port.Release;
@@ -22,6 +23,7 @@ import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +40,7 @@ class QuietHandoverTest {
   private final World world = new World(1);
   private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
   private Release release = Release.CURRENT;
+  private int stateBytes;
   private ClassSpec escrow = SimGroup.ESCROW;
 
   @Test
@@ -179,6 +182,54 @@ class QuietHandoverTest {
   }
 
   @Test
+  void aChangeOfTheDirectoryWhoseTurnComesLateDoesNotWaitBehindTheObjects() {
+    populate(3, 256, 4);
+    group.addCluster("new", 3, 3);
+    group.init(4);
+    var earlierChange = world.network().hold(QuietHandoverTest::isShipped);
+    group.change("a", new ConfigChange.Add(List.of("new")));
+    world
+        .network()
+        .hold(flight -> flight.body() instanceof ClusterRequest request && request.hasAdopt());
+    retire();
+    world.runFor(Duration.ofSeconds(1));
+
+    earlierChange.heal();
+
+    var view = group.node("a").group();
+    assertThat(
+            world.pollWithin(
+                Duration.ofSeconds(10),
+                () ->
+                    view.configuration().getChainsList().stream()
+                        .filter(chain -> chain.getTable() == ShardId.DIRECTORY)
+                        .allMatch(
+                            chain ->
+                                Chains.superseded(chain).stream()
+                                    .allMatch(list -> view.finished(chain, list)))))
+        .isTrue();
+  }
+
+  @Test
+  void parcelsSoonGoStraightToTheHeirsPrimaries() {
+    stateBytes = 6_000;
+    populate(3, 3, 3);
+    var forwarded = new ArrayList<Boolean>();
+    world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof ClusterRequest request && request.hasAdopt()) {
+                forwarded.add(request.getForwarded());
+              }
+            });
+    retire();
+
+    assertThat(world.pollWithin(Duration.ofMinutes(1), this::handedOver)).isTrue();
+    assertThat(Collections.frequency(forwarded, true)).isLessThan(forwarded.size() / 5);
+  }
+
+  @Test
   void aStandbyThatCannotStandInStillGetsNewStandbysOfItsOwn() {
     // Among equal round trips, chance would choose them.
     var standbys = Map.of("big", List.of("a", "d"), "a", List.of("b", "c"));
@@ -283,7 +334,7 @@ class QuietHandoverTest {
     host.submit(
         () -> {
           for (int i = 0; i < OBJECTS; i++) {
-            var state = ByteString.copyFromUtf8("state " + i);
+            var state = ByteString.copyFromUtf8("state " + i + " ".repeat(stateBytes));
             created.add(
                 host.get().objects().restorer().restore(classOf(i), null, "p" + i, 1, state));
           }
