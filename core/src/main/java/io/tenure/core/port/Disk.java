@@ -86,6 +86,18 @@ public interface Disk {
     second.start(one);
   }
 
+  /**
+   * Makes two writes to different files, the second only once the first has synced. A real disk
+   * needs no turn of the caller's thread between them. The second file takes no other meanwhile.
+   */
+  default void writeInOrder(Write first, Runnable firstSynced, Write second, Runnable synced) {
+    first.start(
+        () -> {
+          second.start(synced);
+          firstSynced.run();
+        });
+  }
+
   /** The arguments of {@link File#read}. */
   record Read(File file, long offset, ByteBuffer into) {}
 

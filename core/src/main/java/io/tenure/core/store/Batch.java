@@ -134,8 +134,9 @@ final class Batch {
    * overwrite.
    *
    * @param proves whether it may tell recovery that the batches before it have synced
+   * @param zerosEnd the offset that such zeros may reach
    */
-  Disk.Write finish(boolean proves, int segmentBytes) {
+  Disk.Write finish(boolean proves, int zerosEnd) {
     int firstFrame = offset == 0 ? SegmentHeader.BYTES : 0;
     if (proves && bytes() > firstFrame) {
       Frames.openBatch(buffer, firstFrame, 0);
@@ -144,7 +145,7 @@ final class Batch {
     int ahead = 0;
     if (end > segment.file.size() && BATCHES_AHEAD * bytes() <= MOST_AHEAD_BYTES) {
       int wanted = Math.max(LEAST_AHEAD_BYTES, BATCHES_AHEAD * bytes());
-      ahead = Math.clamp(segmentBytes - end, 0, Math.min(end, wanted));
+      ahead = Math.clamp(zerosEnd - end, 0, Math.min(end, wanted));
     }
     parity.add(buffer, 0, bytes());
     int length = wholePages(Math.max(end + ahead, Parity.end(parity.from(), end))) - offset;

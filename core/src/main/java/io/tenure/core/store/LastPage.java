@@ -18,6 +18,14 @@ public final class LastPage {
     written.get(from - offset, page, from - startOf(end), end - from);
   }
 
+  /** The page as it will be once it has taken that write too. */
+  LastPage with(int offset, ByteBuffer written, int length) {
+    var next = new LastPage();
+    System.arraycopy(page, 0, next.page, 0, page.length);
+    next.add(offset, written, length);
+    return next;
+  }
+
   /** In the file. */
   int offset() {
     return startOf(end);

@@ -23,6 +23,7 @@ final class Log {
   private static final int SPARE_BUFFERS = 3;
 
   final Echoes echoes;
+  final Inflow inflow;
   private final Ports ports;
   private final Segments segments;
   private @Nullable Batch atDisk;
@@ -60,6 +61,7 @@ final class Log {
     this.echoes = echoes;
     this.ports = ports;
     this.segments = segments;
+    inflow = new Inflow(ports.scheduler());
     Segment newest = segments.newest();
     replayFrom = newest == null ? 0 : newest.header.replayFrom();
   }
@@ -89,6 +91,17 @@ final class Log {
         segment.header,
         Segment.offsetOf(syncedEnd),
         new Parity.Patch(lastPage.offset(), copy));
+  }
+
+  /** For a mark that is written only once the batch at the disk has synced. */
+  SegmentEnds endsAfterWrite() {
+    Batch batch = Objects.requireNonNull(atDisk);
+    LastPage page = lastPage.with(batch.offset, batch.buffer(), batch.bytes());
+    return new SegmentEnds(
+        batch.segment.name,
+        batch.segment.header,
+        Segment.offsetOf(writtenEnd),
+        new Parity.Patch(page.offset(), page.bytes()));
   }
 
   /** One is told of each new batch, and one of each frame past so many that are unwritten. */
@@ -406,7 +419,8 @@ final class Log {
     if (lastWrite != null && batch.offset > 0) {
       batch.follow(lastWrite);
     }
-    Disk.Write write = batch.finish(proves, segmentLimit);
+    inflow.add(batch.bytes());
+    Disk.Write write = batch.finish(proves, inflow.isHeavy() ? 0 : segmentLimit);
     lastWrite = batch.written(lastWrite);
     atDisk = batch;
     return write;

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the log to the disk in rounds, one at a time. A round is a batch, a {@linkplain MarkFiles
- * mark}, or both side by side. A small batch goes with its own mark, which has a copy of it. A
- * larger one's mark goes with the next round.
+ * mark}, or both. A small batch goes side by side with its own mark, which has a copy of it. A
+ * larger one is followed by its mark. The mark of a very large one goes with the next round.
  *
  * <p>A mark's note is a {@link RollCall}, which tells whose frames are lost, with the {@link
  * SegmentEnds}.
@@ -213,35 +213,47 @@ final class LogWriter {
     // Until a mark of this process has synced, no batch says that those before it have: it may
     // garble their page, of which there is no copy yet, and nobody has been told of them.
     Disk.Write batch = withBatch ? log.beginWrite(latest != null) : null;
-    Mark mark = nextMark();
-    Disk.Write marking =
-        mark == null
-            ? null
-            : files.next(new Mark(LOG, mark.end(), log.endsThrough(mark.end()).addTo(mark.note())));
     roundBeganNanos = scheduler.nowNanos();
     if (batch != null) {
       batchBeganNanos = roundBeganNanos;
     }
-    if (batch != null && marking != null && batch.data().remaining() <= MOST_SHARING_BYTES) {
-      disk.writeBoth(batch, marking, whenSynced(true, mark));
-      return;
-    }
-    if (batch != null) {
-      batch.start(whenSynced(true, null));
-    }
-    if (marking != null) {
+    boolean shares = batch != null && batch.data().remaining() <= MOST_SHARING_BYTES;
+    // Never across segments, whose addresses are far apart: a new one's file may not last.
+    boolean copies = files.canCopy(log.writtenEnd() - log.syncedEnd(), log.inflow, mayGrow);
+    Mark mark = nextMark(copies || shares ? log.writtenEnd() : log.syncedEnd());
+    if (mark == null) {
+      if (batch != null) {
+        batch.start(whenSynced(true, null));
+      }
+    } else if (batch != null && !copies && mark.end() > log.syncedEnd()) {
+      Disk.Write marking = marking(mark, log.endsAfterWrite());
+      Runnable logged = whenSynced(true, null);
+      Runnable timedApart =
+          () -> {
+            probe.waited(Probe.Awaited.DISK, roundBeganNanos);
+            roundBeganNanos = scheduler.nowNanos();
+            logged.run();
+          };
+      disk.writeInOrder(batch, timedApart, marking, whenSynced(false, mark));
+    } else if (batch != null && shares) {
+      disk.writeBoth(batch, marking(mark, log.endsThrough(mark.end())), whenSynced(true, mark));
+    } else {
+      Disk.Write marking = marking(mark, log.endsThrough(mark.end()));
+      if (batch != null) {
+        batch.start(whenSynced(true, null));
+      }
       marking.start(whenSynced(false, mark));
     }
   }
 
-  private @Nullable Mark nextMark() {
-    // Never across segments, whose addresses are far apart: a new one's file may not last.
-    long copiable =
-        files.canCopy(log.writtenEnd() - log.syncedEnd(), mayGrow)
-            ? log.writtenEnd()
-            : log.syncedEnd();
+  private Disk.Write marking(Mark mark, SegmentEnds ends) {
+    return files.next(new Mark(LOG, mark.end(), ends.addTo(mark.note())));
+  }
+
+  /** The latest that ends by the address, or else the last one again if a seal needs that. */
+  private @Nullable Mark nextMark(long through) {
     Mark mark = null;
-    while (!unwritten.isEmpty() && unwritten.getFirst().end() <= copiable) {
+    while (!unwritten.isEmpty() && unwritten.getFirst().end() <= through) {
       mark = unwritten.removeFirst();
     }
     boolean sealing = !forBothMarks.isEmpty() && forBothMarks.getLast().end() > sealedEnd;

@@ -86,4 +86,9 @@ record LoopDisk(Disk disk, String suffix, int logs, BootMemory bootMemory) imple
   public void writeBoth(Write first, Write second, Runnable synced) {
     disk.writeBoth(first, second, synced);
   }
+
+  @Override
+  public void writeInOrder(Write first, Runnable firstSynced, Write second, Runnable synced) {
+    disk.writeInOrder(first, firstSynced, second, synced);
+  }
 }

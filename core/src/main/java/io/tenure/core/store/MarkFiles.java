@@ -33,7 +33,7 @@ public final class MarkFiles {
   private static final int TAG_OF_0_3_0 = 0x4d41524b;
 
   /** Half of it may be echoes. */
-  private static final int SMALL_COPY_BYTES = 16 << 10;
+  private static final int SMALL_COPY_BYTES = Inflow.FREE_BYTES;
 
   /** Writing this much a second time costs about as much as one more flush. */
   private static final int LARGE_COPY_BYTES = 128 << 10;
@@ -85,9 +85,10 @@ public final class MarkFiles {
   }
 
   /** Whether the next mark can have a copy of so much, and so need not wait for that to sync. */
-  boolean canCopy(long bytes, BooleanSupplier mayGrow) {
+  boolean canCopy(long bytes, Inflow inflow, BooleanSupplier mayGrow) {
     return bytes <= SMALL_COPY_BYTES
         || (bytes <= LARGE_COPY_BYTES
+            && !inflow.isHeavy()
             && (disk.open(names.get(nextFile)).size() >= OTHER_BYTES + LARGE_COPY_BYTES
                 || mayGrow.getAsBoolean()));
   }

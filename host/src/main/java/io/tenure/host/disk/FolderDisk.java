@@ -222,6 +222,12 @@ public final class FolderDisk implements Disk, AutoCloseable {
         reads, read -> ((LargeFile) read.file()).tryRead(read.offset(), read.into()), done);
   }
 
+  @Override
+  public void writeInOrder(Write first, Runnable firstSynced, Write second, Runnable synced) {
+    Runnable next = ((LargeFile) second.file()).writeLater(second.offset(), second.data(), synced);
+    ((LargeFile) first.file()).write(first.offset(), first.data(), firstSynced, next);
+  }
+
   /**
    * Call each second. The files are mapped while they are read often and take no more than {@code
    * memoryBytes}. Mapped pages count as the process's own, which an idle host should not have; and

@@ -36,6 +36,13 @@ final class Lanes implements AutoCloseable {
     }
   }
 
+  /** From another lane's job. It takes that lane's thread, unless this one has its own already. */
+  void runHere(String name, Job job) {
+    if (enqueue(name, job)) {
+      drain(name);
+    }
+  }
+
   void run(String name, Job job, Runnable done) {
     run(
         name,

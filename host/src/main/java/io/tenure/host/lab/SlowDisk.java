@@ -45,6 +45,10 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
     return new SlowFile(real.open(name), syncs);
   }
 
+  private static Write toReal(Write write) {
+    return new Write(((SlowFile) write.file()).real(), write.offset(), write.data());
+  }
+
   private static Read toReal(Read read) {
     return new Read(((SlowFile) read.file()).real(), read.offset(), read.into());
   }
@@ -87,6 +91,16 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
   @Override
   public void readElsewhere(List<Read> reads, Runnable done) {
     real.readElsewhere(reads.stream().map(SlowDisk::toReal).toList(), done);
+  }
+
+  @Override
+  public void writeInOrder(Write first, Runnable firstSynced, Write second, Runnable synced) {
+    if (syncs.passesAtOnce()) {
+      real.writeInOrder(
+          toReal(first), () -> syncs.add(firstSynced), toReal(second), () -> syncs.add(synced));
+    } else {
+      Disk.super.writeInOrder(first, firstSynced, second, synced);
+    }
   }
 
   private record SlowFile(File real, DelayLine syncs) implements File {
