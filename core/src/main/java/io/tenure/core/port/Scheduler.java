@@ -53,8 +53,8 @@ public interface Scheduler {
   }
 
   /**
-   * How far apart this thread's turns begin because its machine is short of CPU. Whatever comes to
-   * it, a timer too, may wait so long. It is zero on a host with cores of its own. From any thread.
+   * How far apart this thread's turns begin because it or its machine is short of CPU. Whatever
+   * comes to it, a timer too, may wait so long. It is zero on a host with room. From any thread.
    */
   default long restNanos() {
     return 0;

@@ -34,6 +34,7 @@ public final class Relay {
 
   public void pass(int bytes, Runnable task) {
     if (from == to) {
+      to.noteCalls(1);
       to.guard(task);
       return;
     }
@@ -69,6 +70,7 @@ public final class Relay {
     // Some may have come since this task read the clock, and must not be judged by that time or
     // view.
     to.beginAfresh();
+    to.noteCalls(tasks.size());
     tasks.forEach(Runnable::run);
   }
 }

@@ -12,11 +12,15 @@ class RestsTest {
   private static final long TURN_NANOS = 1_000 * MICROS;
 
   private CoreWaits counted = CoreWaits.NONE;
-  private final Rests rests = new Rests(() -> counted, 0);
+  private final Rests rests = new Rests(() -> counted, () -> this.now / (1_000 * MICROS), 0);
   private long now;
   private long answerMicros = 1_000;
   private boolean crowded = true;
   private double ownShare = 0.25;
+  private double running;
+  private int changesInATurn = 1;
+  private int callsInATurn;
+  private long spacingMicros;
 
   @Test
   void aThreadThatGetsACoreAtOnceNeverRests() {
@@ -40,6 +44,24 @@ class RestsTest {
         .as("though the rests have ended the waits")
         .isEqualTo(12_000 * MICROS);
     assertThat(restAfter(10_000, 20)).isZero();
+  }
+
+  @Test
+  void slowAnswersEarnNoLongerRestThanFillsATurn() {
+    answerMicros = 500_000;
+    changesInATurn = 8;
+    assertThat(restAfter(5_000, 300)).isBetween(3_900 * MICROS, 4_000 * MICROS);
+  }
+
+  @Test
+  void aLoopThatNeedsRoomRestsTwoMillisecondsAndLongerIfItIsFullEvenSo() {
+    running = 0.8;
+    callsInATurn = 10;
+    assertThat(restAfter(12_000, 20)).isEqualTo(2_000 * MICROS);
+    spacingMicros = 3_000;
+    assertThat(restAfter(1, 20)).isEqualTo(5_000 * MICROS);
+    crowded = false;
+    assertThat(restAfter(200, 20)).as("for a lone caller").isZero();
   }
 
   @Test
@@ -82,14 +104,16 @@ class RestsTest {
       now += TURN_NANOS;
       counted =
           new CoreWaits(
+              counted.ranNanos() + (long) (running * TURN_NANOS),
               counted.waitedNanos() + waitMicros * MICROS,
               counted.runs() + 1,
               counted.processNanos() + (long) (ownShare * TURN_NANOS));
-      if (crowded) {
+      for (int change = 0; crowded && change < changesInATurn; change++) {
         rests.noteCrowd();
       }
+      rests.noteCalls(callsInATurn);
       rests.noteAnswer(answerMicros * MICROS);
-      rests.review(now);
+      rests.review(now, spacingMicros * MICROS);
     }
     return rests.nanos();
   }

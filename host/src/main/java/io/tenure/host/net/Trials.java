@@ -1,0 +1,135 @@
+package io.tenure.host.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Says whether a shard loop should rest to make room, by trying the opposite for a moment every few
+ * seconds. It should if it is nearly full without rests, and calls come as fast with them. Players
+ * come when they will, but callers who wait for each answer are slowed by any rest, and nothing in
+ * their calls tells the two apart.
+ *
+ * <p>All hosts try at the same time by the wall clock, since one host's rests alone would hardly
+ * slow the callers of a large cluster. See journal/resting-to-make-room.md.
+ */
+final class Trials {
+  static final long CYCLE_MILLIS = 5_000;
+
+  /**
+   * Calls that were held up come in a burst when the rests end, so a trial's start is not counted.
+   */
+  private static final long SETTLING_NANOS = MILLISECONDS.toNanos(40);
+
+  private static final long COUNTED_NANOS = MILLISECONDS.toNanos(80);
+
+  /** The share of its time for which a loop that needs room runs, or waits for a core. */
+  private static final double FULL = 0.7;
+
+  /** The share of their calls that callers may lose by the rests. */
+  private static final double MOST_LOSS = 0.05;
+
+  /** Fewer in a trial prove little, and would share few packets. */
+  private static final int LEAST_CALLS = 100;
+
+  /** Each trial moves the score by one. So one that met a pause changes nothing. */
+  private static final int SCORE_TO_REST = 2;
+
+  private static final int MOST_SCORE = 3;
+
+  private enum Phase {
+    USUAL,
+    SETTLING,
+    COUNTED
+  }
+
+  /** What a phase had, for each nanosecond. */
+  private record Rates(double calls, double busy) {
+    double callsInATrial() {
+      return calls * COUNTED_NANOS;
+    }
+  }
+
+  private final LongSupplier wallMillis;
+  private final LongSupplier busyNanos;
+  private Phase phase = Phase.USUAL;
+  private Rates usual = new Rates(0, 0);
+  private long beganNanos;
+  private long endsNanos;
+  private long busyBeforeNanos;
+  private long calls;
+  private int score;
+
+  /**
+   * @param busyNanos all the time for which the thread has run, or waited for a core
+   */
+  Trials(LongSupplier wallMillis, LongSupplier busyNanos, long nowNanos) {
+    this.wallMillis = wallMillis;
+    this.busyNanos = busyNanos;
+    beganNanos = nowNanos;
+    endsNanos = nowNanos;
+  }
+
+  void noteCalls(int count) {
+    calls += count;
+  }
+
+  /** The thread begins a task. Returns whether it should rest for now. */
+  boolean wantsRest(long nowNanos) {
+    if (nowNanos - endsNanos > 0) {
+      phase = after(endPhase(nowNanos));
+      endsNanos = nowNanos + lengthNanos();
+    }
+    return rests() == (phase == Phase.USUAL);
+  }
+
+  private boolean rests() {
+    return score >= SCORE_TO_REST;
+  }
+
+  private Rates endPhase(long nowNanos) {
+    double length = (double) (nowNanos - beganNanos);
+    long busy = busyNanos.getAsLong();
+    var rates = new Rates(calls / length, (busy - busyBeforeNanos) / length);
+    beganNanos = nowNanos;
+    busyBeforeNanos = busy;
+    calls = 0;
+    return rates;
+  }
+
+  private Phase after(Rates ended) {
+    return switch (phase) {
+      case USUAL -> {
+        usual = ended;
+        if (usual.callsInATrial() >= LEAST_CALLS && (rests() || usual.busy() >= FULL)) {
+          yield Phase.SETTLING;
+        }
+        score = 0;
+        yield Phase.USUAL;
+      }
+      case SETTLING -> Phase.COUNTED;
+      case COUNTED -> {
+        boolean pays = rests() ? restsPay(usual, ended) : restsPay(ended, usual);
+        score = Math.clamp(score + (pays ? 1 : -1), 0, MOST_SCORE);
+        yield Phase.USUAL;
+      }
+    };
+  }
+
+  private boolean restsPay(Rates with, Rates without) {
+    double noise = 1 / Math.sqrt(usual.callsInATrial());
+    return without.busy() >= FULL && with.calls() >= (1 - MOST_LOSS - noise) * without.calls();
+  }
+
+  private long lengthNanos() {
+    return switch (phase) {
+      case USUAL -> {
+        // By the nearest cycle, so that a timer that is early by the wall clock skips none.
+        long late = Math.floorMod(wallMillis.getAsLong() + CYCLE_MILLIS / 2, CYCLE_MILLIS);
+        yield MILLISECONDS.toNanos(CYCLE_MILLIS * 3 / 2 - late);
+      }
+      case SETTLING -> SETTLING_NANOS;
+      case COUNTED -> COUNTED_NANOS;
+    };
+  }
+}
