@@ -74,6 +74,11 @@ public interface Scheduler {
     soon(() -> then.accept(computation.get()));
   }
 
+  /** The same for one that calls are waiting for, which goes ahead of the host's other work. */
+  default <T> void elsewhereFirst(Supplier<T> computation, Consumer<T> then) {
+    elsewhere(computation, then);
+  }
+
   /** Repeats for as long as the process lives, first after one period. */
   default void every(long periodNanos, Runnable task) {
     after(
