@@ -60,6 +60,11 @@ public interface Scheduler {
     return 0;
   }
 
+  /** On this thread. It takes some tens of microseconds. */
+  default ThreadTimes times() {
+    return ThreadTimes.NONE;
+  }
+
   /** A change has met another that is under way, so the two could have shared a turn. */
   default void noteCrowd() {}
 
