@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Says whether a shard loop should rest to make room, by trying the opposite for a moment every few
- * seconds. It should if it is nearly full without rests, and calls come as fast with them. Players
+ * seconds. It should if it is strained without rests, and calls come as fast with them. Players
  * come when they will, but callers who wait for each answer are slowed by any rest, and nothing in
  * their calls tells the two apart.
  *
@@ -23,8 +23,14 @@ final class Trials {
 
   private static final long COUNTED_NANOS = MILLISECONDS.toNanos(80);
 
-  /** The share of its time for which a loop that needs room runs, or waits for a core. */
+  /** The share of its time for which a strained loop runs, or waits for a core. */
   private static final double FULL = 0.7;
+
+  /**
+   * Small turns make any loop busy, so work must be queueing too: its backups take so long to
+   * answer. Beside quicker answers a rest would double the waits.
+   */
+  private static final long QUEUED_NANOS = MILLISECONDS.toNanos(3);
 
   /** The share of their calls that callers may lose by the rests. */
   private static final double MOST_LOSS = 0.05;
@@ -43,8 +49,12 @@ final class Trials {
     COUNTED
   }
 
-  /** What a phase had, for each nanosecond. */
-  private record Rates(double calls, double busy) {
+  /** Of one phase. Calls are for each nanosecond, and the answers' time is their mean. */
+  private record Rates(double calls, double busyShare, long answerNanos) {
+    boolean isStrained() {
+      return busyShare >= FULL && answerNanos >= QUEUED_NANOS;
+    }
+
     double callsInATrial() {
       return calls * COUNTED_NANOS;
     }
@@ -53,11 +63,13 @@ final class Trials {
   private final LongSupplier wallMillis;
   private final LongSupplier busyNanos;
   private Phase phase = Phase.USUAL;
-  private Rates usual = new Rates(0, 0);
+  private Rates usual = new Rates(0, 0, 0);
   private long beganNanos;
   private long endsNanos;
   private long busyBeforeNanos;
   private long calls;
+  private long answers;
+  private long answersNanos;
   private int score;
 
   /**
@@ -72,6 +84,11 @@ final class Trials {
 
   void noteCalls(int count) {
     calls += count;
+  }
+
+  void noteAnswer(long tookNanos) {
+    answers++;
+    answersNanos += tookNanos;
   }
 
   /** The thread begins a task. Returns whether it should rest for now. */
@@ -90,7 +107,11 @@ final class Trials {
   private Rates endPhase(long nowNanos) {
     double length = (double) (nowNanos - beganNanos);
     long busy = busyNanos.getAsLong();
-    var rates = new Rates(calls / length, (busy - busyBeforeNanos) / length);
+    var rates =
+        new Rates(
+            calls / length, (busy - busyBeforeNanos) / length, answersNanos / Math.max(1, answers));
+    answers = 0;
+    answersNanos = 0;
     beganNanos = nowNanos;
     busyBeforeNanos = busy;
     calls = 0;
@@ -101,7 +122,7 @@ final class Trials {
     return switch (phase) {
       case USUAL -> {
         usual = ended;
-        if (usual.callsInATrial() >= LEAST_CALLS && (rests() || usual.busy() >= FULL)) {
+        if (usual.callsInATrial() >= LEAST_CALLS && (rests() || usual.isStrained())) {
           yield Phase.SETTLING;
         }
         score = 0;
@@ -118,7 +139,7 @@ final class Trials {
 
   private boolean restsPay(Rates with, Rates without) {
     double noise = 1 / Math.sqrt(usual.callsInATrial());
-    return without.busy() >= FULL && with.calls() >= (1 - MOST_LOSS - noise) * without.calls();
+    return without.isStrained() && with.calls() >= (1 - MOST_LOSS - noise) * without.calls();
   }
 
   private long lengthNanos() {

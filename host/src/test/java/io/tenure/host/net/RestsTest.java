@@ -56,6 +56,7 @@ class RestsTest {
   @Test
   void aLoopThatNeedsRoomRestsTwoMillisecondsAndLongerIfItIsFullEvenSo() {
     running = 0.8;
+    answerMicros = 5_000;
     callsInATurn = 10;
     assertThat(restAfter(12_000, 20)).isEqualTo(2_000 * MICROS);
     spacingMicros = 3_000;

@@ -46,6 +46,20 @@ class TrialsTest {
   }
 
   @Test
+  void aBusyLoopWhoseBackupsAnswerQuicklyNeverEvenTries() {
+    loop.answerMillis = 2;
+    assertThat(loop.run(Load.PLAYERS, 10 * CYCLE)).isZero();
+  }
+
+  @Test
+  void answersThatOnlyTheRestsMakeSlowDoNotKeepThemUp() {
+    loop.run(Load.PLAYERS, 10 * CYCLE);
+    loop.answerMillis = 2;
+    loop.run(Load.PLAYERS, 2 * CYCLE);
+    assertThat(loop.run(Load.PLAYERS, 10 * CYCLE)).isLessThan(0.01);
+  }
+
+  @Test
   void aLoopThatIsFullOfOtherWorkDoesNotRestForAFewCalls() {
     assertThat(loop.run(new Load(0.5, 1, 0.5, 1), 10 * CYCLE)).isZero();
   }
@@ -82,6 +96,7 @@ class TrialsTest {
 
   private static final class FakeLoop {
     final List<Long> restedAtMillis = new ArrayList<>();
+    long answerMillis = 5;
     private final Random random = new Random(1);
     private final Trials trials;
     private long wallMillis;
@@ -104,6 +119,7 @@ class TrialsTest {
           restedAtMillis.add(wallMillis);
         }
         trials.noteCalls(arrivals(rests ? load.restingCalls : load.calls));
+        trials.noteAnswer((answerMillis + (rests ? 3 : 0)) * MILLIS);
         busyNanos += (long) (MILLIS * (rests ? load.restingBusy : load.busy));
       }
       return (double) (restedAtMillis.size() - before) / millis;
