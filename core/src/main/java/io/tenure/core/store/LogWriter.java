@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the log to the disk in rounds, one at a time. A round is a batch, a {@linkplain MarkFiles
- * mark}, or both. A small batch goes side by side with its own mark, which has a copy of it. A
- * larger one is followed by its mark. The mark of a very large one goes with the next round.
+ * mark}, or both. A small batch of a {@linkplain Inflow light} log goes side by side with its own
+ * mark, which has a copy of it. Any other is followed by its mark. But where the log has a backlog,
+ * or a very large batch, the mark goes with the next round.
  *
  * <p>A mark's note is a {@link RollCall}, which tells whose frames are lost, with the {@link
  * SegmentEnds}.
@@ -219,8 +220,11 @@ final class LogWriter {
     }
     boolean shares = batch != null && batch.data().remaining() <= MOST_SHARING_BYTES;
     // Never across segments, whose addresses are far apart: a new one's file may not last.
-    boolean copies = files.canCopy(log.writtenEnd() - log.syncedEnd(), log.inflow, mayGrow);
-    Mark mark = nextMark(copies || shares ? log.writtenEnd() : log.syncedEnd());
+    boolean copies =
+        !log.inflow.isHeavy() && files.canCopy(log.writtenEnd() - log.syncedEnd(), mayGrow);
+    // A batch that is already waiting must not wait for a mark too, or the log would fall behind.
+    boolean follows = shares && log.unwrittenBytes() == 0;
+    Mark mark = nextMark(copies || follows ? log.writtenEnd() : log.syncedEnd());
     if (mark == null) {
       if (batch != null) {
         batch.start(whenSynced(true, null));

@@ -85,10 +85,9 @@ public final class MarkFiles {
   }
 
   /** Whether the next mark can have a copy of so much, and so need not wait for that to sync. */
-  boolean canCopy(long bytes, Inflow inflow, BooleanSupplier mayGrow) {
+  boolean canCopy(long bytes, BooleanSupplier mayGrow) {
     return bytes <= SMALL_COPY_BYTES
         || (bytes <= LARGE_COPY_BYTES
-            && !inflow.isHeavy()
             && (disk.open(names.get(nextFile)).size() >= OTHER_BYTES + LARGE_COPY_BYTES
                 || mayGrow.getAsBoolean()));
   }

@@ -90,6 +90,22 @@ class HeavyLogTest {
     assertThat(rig.replica(1).body(last.getKey())).isEqualTo(last.getBody());
   }
 
+  /** A small disk has small segments, each of which ends a batch. */
+  @Test
+  void aBacklogOfBatchesTakesOneSyncsTimeForEach() {
+    var small = new Rig(1, 256L << 20);
+    small.machine.disk().latency(Duration.ofMillis(10));
+    for (int batch = 0; batch < 40; batch++) {
+      small.put(1, batch, 300_000);
+      small.store().sync(() -> {});
+      small.world.runFor(Duration.ofMillis(1));
+    }
+    long began = small.world.nowNanos();
+    small.sync();
+
+    assertThat(Duration.ofNanos(small.world.nowNanos() - began)).isLessThan(Duration.ofMillis(800));
+  }
+
   /** The marks' files grow at its start, while the log is still light. */
   private void burst() {
     for (int batch = 0; batch < 220; batch++) {
