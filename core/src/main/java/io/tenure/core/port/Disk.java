@@ -102,9 +102,13 @@ public interface Disk {
   record Read(File file, long offset, ByteBuffer into) {}
 
   /** The arguments of {@link File#write}. */
-  record Write(File file, long offset, ByteBuffer data) {
+  record Write(File file, long offset, ByteBuffer data, Runnable finish) {
+    public Write(File file, long offset, ByteBuffer data) {
+      this(file, offset, data, () -> {});
+    }
+
     public void start(Runnable synced) {
-      file.write(offset, data, synced);
+      file.write(offset, data, finish, synced);
     }
   }
 
@@ -127,5 +131,11 @@ public interface Disk {
 
     /** The buffer is the disk's until {@code synced} runs. A crash before may keep any part. */
     void write(long offset, ByteBuffer data, Runnable synced);
+
+    /** The same for a buffer that {@code finish} completes first, on any thread. */
+    default void write(long offset, ByteBuffer data, Runnable finish, Runnable synced) {
+      finish.run();
+      write(offset, data, synced);
+    }
   }
 }

@@ -4,6 +4,7 @@ import io.tenure.core.port.Disk;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ final class Batch {
   private final Echoes echoes;
   private ByteBuffer buffer;
   private Parity parity;
+
+  /** Of this batch alone, if the other covers too much for the next one to carry it on. */
+  private @Nullable Parity ownParity;
 
   /** The frames that follow those in the buffer, by address. */
   private final SequencedMap<Long, Supplier<Frame>> promised = new LinkedHashMap<>();
@@ -147,12 +151,21 @@ final class Batch {
       int wanted = Math.max(LEAST_AHEAD_BYTES, BATCHES_AHEAD * bytes());
       ahead = Math.clamp(zerosEnd - end, 0, Math.min(end, wanted));
     }
-    parity.add(buffer, 0, bytes());
     int length = wholePages(Math.max(end + ahead, Parity.end(parity.from(), end))) - offset;
     reserve(length - bytes());
+    var data = ByteBuffer.wrap(buffer.array(), 0, length);
+    return new Disk.Write(segment.file, offset, data, () -> writeTrailer(length));
+  }
+
+  /** On the disk's thread. The core's only reads the frames meanwhile. */
+  private void writeTrailer(int length) {
+    parity.add(buffer, 0, bytes());
     Arrays.fill(buffer.array(), bytes(), length, (byte) 0);
     parity.writeTo(buffer, offset, segment.header.salt());
-    return new Disk.Write(segment.file, offset, ByteBuffer.wrap(buffer.array(), 0, length));
+    if (offset - parity.from() >= SMALL_BYTES && bytes() < MOST_OVERLAPPING_BYTES) {
+      ownParity = new Parity(offset);
+      ownParity.add(buffer, 0, bytes());
+    }
   }
 
   /**
@@ -170,14 +183,8 @@ final class Batch {
    * can mend all that a crash may have caught. That one's is carried on until it covers too much.
    */
   void overlap(Batch before) {
-    if (before.segment != segment || before.bytes() + bytes() >= MOST_OVERLAPPING_BYTES) {
-      return;
-    }
-    if (before.offset - before.parity.from() < SMALL_BYTES) {
-      parity = before.parity;
-    } else {
-      parity = new Parity(before.offset);
-      parity.add(before.buffer, 0, before.bytes());
+    if (before.segment == segment && before.bytes() + bytes() < MOST_OVERLAPPING_BYTES) {
+      parity = Objects.requireNonNullElse(before.ownParity, before.parity);
     }
   }
 

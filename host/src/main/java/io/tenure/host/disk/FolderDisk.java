@@ -224,8 +224,8 @@ public final class FolderDisk implements Disk, AutoCloseable {
 
   @Override
   public void writeInOrder(Write first, Runnable firstSynced, Write second, Runnable synced) {
-    Runnable next = ((LargeFile) second.file()).writeLater(second.offset(), second.data(), synced);
-    ((LargeFile) first.file()).write(first.offset(), first.data(), firstSynced, next);
+    Runnable next = ((LargeFile) second.file()).writeLater(second, synced);
+    ((LargeFile) first.file()).write(first, firstSynced, next);
   }
 
   /**

@@ -46,7 +46,8 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
   }
 
   private static Write toReal(Write write) {
-    return new Write(((SlowFile) write.file()).real(), write.offset(), write.data());
+    return new Write(
+        ((SlowFile) write.file()).real(), write.offset(), write.data(), write.finish());
   }
 
   private static Read toReal(Read read) {
@@ -127,6 +128,11 @@ record SlowDisk(Disk real, DelayLine syncs) implements Disk {
     @Override
     public void write(long offset, ByteBuffer data, Runnable synced) {
       real.write(offset, data, () -> syncs.add(synced));
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer data, Runnable finish, Runnable synced) {
+      real.write(offset, data, finish, () -> syncs.add(synced));
     }
   }
 }
