@@ -36,11 +36,20 @@ record Premises(
 
   /** The cluster as it is at this call. */
   <T> Async<T> onTerrain(HostSurvey survey, Function<Terrain, T> computation) {
+    return elsewhere(onPresentTerrain(survey, computation));
+  }
+
+  /** The same, ahead of the host's other work. */
+  <T> Async<T> firstOnTerrain(HostSurvey survey, Function<Terrain, T> computation) {
+    return Delays.elsewhereFirst(ports.scheduler(), onPresentTerrain(survey, computation));
+  }
+
+  private <T> Supplier<T> onPresentTerrain(HostSurvey survey, Function<Terrain, T> computation) {
     List<Roster.Host> hosts = roster.hosts();
     List<HostSelector> drained = orders.drained();
     Cells cells = orders.cells();
     List<ShardState> states = List.copyOf(map.states());
-    return elsewhere(() -> computation.apply(new Terrain(survey, hosts, drained, cells, states)));
+    return () -> computation.apply(new Terrain(survey, hosts, drained, cells, states));
   }
 
   /** From any host. The map may have tables that its configuration lacks, so that catches up. */

@@ -1,7 +1,9 @@
 package io.tenure.core.rpc;
 
 import io.tenure.core.port.Scheduler;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Waits as steps of an {@link Async} chain. */
@@ -18,8 +20,18 @@ public final class Delays {
 
   /** Runs a computation {@link Scheduler#elsewhere elsewhere}. It may throw a refusal. */
   public static <T> Async<T> elsewhere(Scheduler scheduler, Supplier<T> computation) {
+    return compute(scheduler::elsewhere, computation);
+  }
+
+  /** The same for one that calls are waiting for. */
+  public static <T> Async<T> elsewhereFirst(Scheduler scheduler, Supplier<T> computation) {
+    return compute(scheduler::elsewhereFirst, computation);
+  }
+
+  private static <T> Async<T> compute(
+      BiConsumer<Supplier<Async<T>>, Consumer<Async<T>>> thread, Supplier<T> computation) {
     var result = new Async<T>();
-    scheduler.elsewhere(
+    thread.accept(
         () -> Async.attempt(() -> Async.of(computation.get())),
         outcome -> outcome.forwardTo(result));
     return result;
