@@ -58,9 +58,14 @@ public final class Rehearsal {
 
     run("backup", folder.resolve("backup").toString(), "--host", url);
 
-    // First the leader, so that another is elected; then a host that is taken for a silent one.
-    sicken(hosts.getFirst(), new Slowness(0, 40, 0, 1_000, 1));
-    sicken(hosts.get(2), new Slowness(800, 0, 0, 1_000, 1));
+    sicken(hosts.get(2), new Slowness(800, 40, 0, 1_000, 1));
+
+    // Hosts bear with a slow one, so a failover takes a cut. This is the leader, so it takes an
+    // election too, and the host comes back with old terms.
+    cutOff(hosts.getFirst().id(), hosts);
+    Thread.sleep(Duration.ofMillis(4_000));
+    cut(List.of(), hosts);
+    Thread.sleep(Duration.ofMillis(2_000));
 
     run("config", "add", "bra", "--host", url);
     run("config", "retire", "can", "--heir=use", "--wait", "--wait-limit=5s", "--host", url);
@@ -87,15 +92,21 @@ public final class Rehearsal {
     host.client().post("/v1/lab/slow", how, Map.class);
     Thread.sleep(Duration.ofMillis(1_500));
     host.client().post("/v1/lab/slow", Slowness.NONE, Map.class);
-    Thread.sleep(Duration.ofMillis(3_500));
+    Thread.sleep(Duration.ofMillis(1_500));
   }
 
-  private static void cutOff(String cluster, List<LabHost> hosts) {
-    List<String> dark = List.of(cluster);
+  private static void cutOff(String clusterOrHost, List<LabHost> hosts) {
+    List<String> dark = List.of(clusterOrHost);
     List<String> rest =
-        hosts.stream().map(LabHost::cluster).distinct().filter(c -> !c.equals(cluster)).toList();
-    var cuts = new LabNetwork.Cuts(List.of(new Cut(dark, rest), new Cut(rest, dark)));
-    hosts.forEach(host -> host.client().post("/v1/lab/cuts", cuts, Map.class));
+        hosts.stream()
+            .filter(host -> !dark.contains(host.cluster()) && !dark.contains(host.id()))
+            .map(LabHost::id)
+            .toList();
+    cut(List.of(new Cut(dark, rest), new Cut(rest, dark)), hosts);
+  }
+
+  private static void cut(List<Cut> cuts, List<LabHost> hosts) {
+    hosts.forEach(host -> host.client().post("/v1/lab/cuts", new LabNetwork.Cuts(cuts), Map.class));
   }
 
   private static void play(LabHost host) {

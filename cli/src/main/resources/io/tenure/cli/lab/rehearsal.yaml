@@ -9,6 +9,8 @@ clusters:
 joined: [use, usc, can, usw, uks]
 rtt: azure
 shards: 16
+# Logs this small compact every few seconds, and use their files again.
+quota: 128MiB
 settings: {gossip-interval: 200ms, host-lease: 2s, standing: 3s, session-ttl: 4s}
 classes:
   inventory: {replicas: 2, survive: rack, rules: [at most 1 per rack, freedisk > 1KiB]}
