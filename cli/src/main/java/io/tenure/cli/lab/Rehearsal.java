@@ -63,9 +63,9 @@ public final class Rehearsal {
     // Hosts bear with a slow one, so a failover takes a cut. This is the leader, so it takes an
     // election too, and the host comes back with old terms.
     cutOff(hosts.getFirst().id(), hosts);
-    Thread.sleep(Duration.ofMillis(4_000));
+    Thread.sleep(Duration.ofSeconds(4));
     cut(List.of(), hosts);
-    Thread.sleep(Duration.ofMillis(2_000));
+    Thread.sleep(Duration.ofSeconds(2));
 
     run("config", "add", "bra", "--host", url);
     run("config", "retire", "can", "--heir=use", "--wait", "--wait-limit=5s", "--host", url);
