@@ -9,6 +9,7 @@ import io.tenure.core.wire.MemoryState;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.wire.ShardTerm;
 import io.tenure.protocol.wire.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class Members {
   final ShardTerm term;
 
-  /** Immutable: such a list holds two without an array, and each call visits them. */
-  List<BackupProgress> backups = List.of();
+  /**
+   * Replaced, and never changed. An immutable list's class depends on its size, so a host's first
+   * shard with a third backup would discard the compiled code of every call.
+   */
+  List<BackupProgress> backups = new ArrayList<>();
 
   final boolean relaxed;
 
