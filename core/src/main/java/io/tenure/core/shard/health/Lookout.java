@@ -6,6 +6,8 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.port.Release;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.view.Views;
+import io.tenure.core.wire.HealthProbe;
+import io.tenure.core.wire.HealthProbeReply;
 import io.tenure.core.wire.PeerComplaint;
 import io.tenure.core.wire.ShardMember;
 import io.tenure.core.work.WorkScheduler;
@@ -20,8 +22,8 @@ import java.util.function.LongSupplier;
 /**
  * On every host: compares its peers with each other, and tells the {@link Judge} of any that stands
  * out. So when all are late, because the cluster is busy or this host is the sick one, it says
- * nothing, unless its own disk hangs. Its timer runs only while a batch is unanswered, or its own
- * disk has yet to finish.
+ * nothing, unless its own disk hangs. Its timer runs only while a batch is unanswered, its own disk
+ * has yet to finish, or the judge is examining it.
  */
 public final class Lookout {
   /** After this long a peer is complained of whatever the others do. */
@@ -29,6 +31,9 @@ public final class Lookout {
 
   /** A host that is overloaded says so this often. */
   static final long OWN_WORD_NANOS = SECONDS.toNanos(1);
+
+  /** Once the judge has asked for its load, it looks out for its own stalls for so long. */
+  static final long WATCH_NANOS = SECONDS.toNanos(3);
 
   private static final int TICKS_BETWEEN_REPEATS = 3;
   private static final int FEWEST_COMPARED = 4;
@@ -43,6 +48,8 @@ public final class Lookout {
   private final Map<ShardMember, Long> complainedAtTick = new HashMap<>();
 
   private final OwnDisk ownDisk;
+  private final LoadMeter meter;
+  private long watchedUntilNanos;
   private long nextOwnWordNanos;
   private long ticks;
   private long tickDueNanos;
@@ -60,6 +67,8 @@ public final class Lookout {
     this.work = work;
     this.complain = complain;
     nextOwnWordNanos = ports.scheduler().nowNanos();
+    watchedUntilNanos = nextOwnWordNanos;
+    meter = new LoadMeter(ports.scheduler());
     ownDisk = new OwnDisk(ports.scheduler());
     slowPeers = new SlowPeers(ports, ownGraceNanos, timers, ownDisk);
   }
@@ -75,13 +84,32 @@ public final class Lookout {
     return timer;
   }
 
+  /** This loop's part of the reply to a probe. */
+  public HealthProbeReply reply(HealthProbe probe) {
+    var reply = HealthProbeReply.newBuilder().setSheds(work.isShedding());
+    if (probe.getOfLoad()) {
+      watchedUntilNanos = ports.scheduler().nowNanos() + WATCH_NANOS;
+      tickSoon();
+      noteOwnStall();
+      reply.addLoads(meter.load());
+    }
+    return reply.build();
+  }
+
   void answered(PeerTimer timer, long tookNanos, long waitedNanos, boolean evidence) {
     noteOwnStall();
     slowPeers.record(timer, tookNanos);
     PeerComplaint complaint = evidence ? slowPeers.weigh(timer, tookNanos, waitedNanos) : null;
     if (complaint != null && !isSetAside(timer)) {
-      complain.accept(complaint);
+      testify(complaint.toBuilder());
     }
+  }
+
+  private void testify(PeerComplaint.Builder complaint) {
+    if (views.current().clusterRuns(Release.V0_5_1)) {
+      complaint.setLoad(meter.load());
+    }
+    complain.accept(complaint.build());
   }
 
   void tickSoon() {
@@ -95,6 +123,7 @@ public final class Lookout {
   private void noteOwnStall() {
     if (ticking) {
       slowPeers.stoodStill(ports.scheduler().nowNanos() - tickDueNanos);
+      meter.update(tickDueNanos);
     }
   }
 
@@ -118,14 +147,14 @@ public final class Lookout {
         complainedAtTick.put(timer.peer, ticks);
       }
     }
-    if (ownDisk.writingNanos() > 0) {
+    if (ownDisk.writingNanos() > 0 || ports.scheduler().nowNanos() - watchedUntilNanos < 0) {
       tickSoon();
     }
     if (ticks % TICKS_BETWEEN_REPEATS == 0 && ownDiskHangsAlone()) {
       complaint.addStuck(Terms.member(ports.self()));
     }
     if (complaint.getLateCount() + complaint.getStuckCount() > 0) {
-      complain.accept(complaint.build());
+      testify(complaint);
     }
   }
 

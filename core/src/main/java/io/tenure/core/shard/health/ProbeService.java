@@ -7,7 +7,8 @@ import io.tenure.core.rpc.Messenger;
 import io.tenure.core.wire.HealthProbe;
 import io.tenure.core.wire.HealthProbeReply;
 import java.nio.ByteBuffer;
-import java.util.function.Supplier;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,16 +31,24 @@ public final class ProbeService {
   }
 
   /** A probe passes through the shard loops, as a host is of no use if one stands still. */
-  public void serve(Messenger messenger, Supplier<Async<Boolean>> anyLoopSheds) {
+  public void serve(
+      Messenger messenger, Function<HealthProbe, Async<List<HealthProbeReply>>> askLoops) {
     messenger.serve(
         HealthProbe.class,
         Messenger.Scope.CLUSTER,
-        (_, probe) -> anyLoopSheds.get().then(is -> answer(probe, is)));
+        (_, probe) -> {
+          long came = ports.scheduler().nowNanos();
+          return askLoops.apply(probe).then(ofLoops -> answer(probe, ofLoops, came));
+        });
   }
 
-  private Async<HealthProbeReply> answer(HealthProbe probe, boolean sheds) {
-    var reply =
-        HealthProbeReply.newBuilder().setIncarnation(ports.self().incarnation()).setSheds(sheds);
+  private Async<HealthProbeReply> answer(
+      HealthProbe probe, List<HealthProbeReply> ofLoops, long cameNanos) {
+    var reply = HealthProbeReply.newBuilder().setIncarnation(ports.self().incarnation());
+    ofLoops.forEach(reply::mergeFrom);
+    if (probe.getOfLoad()) {
+      reply.setQueuedNanos(ports.scheduler().nowNanos() - cameNanos);
+    }
     if (probe.getSyncs() == 0 || ports.disk().freeBytes() < LEAST_FREE_BYTES) {
       return Async.of(reply.build());
     }

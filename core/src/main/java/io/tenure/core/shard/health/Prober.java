@@ -99,7 +99,10 @@ final class Prober {
   }
 
   Async<HealthProbeReply> call(Peer process, int syncs, long timeoutNanos) {
-    HealthProbe probe = HealthProbe.newBuilder().setSyncs(syncs).build();
+    return call(process, HealthProbe.newBuilder().setSyncs(syncs).build(), timeoutNanos);
+  }
+
+  Async<HealthProbeReply> call(Peer process, HealthProbe probe, long timeoutNanos) {
     return messenger.call(process.address(), probe, HealthProbeReply.class, timeoutNanos);
   }
 

@@ -23,7 +23,8 @@ final class VerdictBudget {
 
   /**
    * A verdict helps the calls that meet its host, which are fewer in a larger cluster. From so many
-   * hosts on, it has its full price, of one.
+   * hosts on, it has its full price, of one. So it has wherever the others have no room for its
+   * work.
    */
   private static final double HOSTS_AT_FULL_PRICE = 400;
 
@@ -36,6 +37,7 @@ final class VerdictBudget {
   private final Scheduler scheduler;
   private final ShortShards shortShards;
   private final PeerTable peers;
+  private final Room room;
 
   /** Those that were set aside in haste, and may only have been busy for a moment. */
   private final Set<String> unproven = new HashSet<>();
@@ -43,16 +45,25 @@ final class VerdictBudget {
   private double debt;
   private long asOfNanos;
 
-  VerdictBudget(Scheduler scheduler, ShortShards shortShards, PeerTable peers) {
+  VerdictBudget(Scheduler scheduler, ShortShards shortShards, PeerTable peers, Room room) {
     this.scheduler = scheduler;
     this.shortShards = shortShards;
     this.peers = peers;
+    this.room = room;
     asOfNanos = scheduler.nowNanos();
   }
 
   /** Whether a slow host may leave its shards at the first finding. */
   boolean affordsHaste() {
-    return debt() <= SAVED - 1 && shortShards.dearForNanos() == 0 && !peers.areOverloaded();
+    return debt() <= SAVED - 1
+        && shortShards.dearForNanos() == 0
+        && !peers.areOverloaded()
+        && !isTight();
+  }
+
+  /** Whether a verdict would fill the other hosts' loops. */
+  boolean isTight() {
+    return room.isTight();
   }
 
   /** Whether a needless verdict would cost more than to wait for a host that stands still. */
@@ -76,7 +87,8 @@ final class VerdictBudget {
    * @param pressing whether it is too sick to wait for that, or for the debt to be paid
    */
   boolean isEarnedBy(double scoreNanos, long spellNanos, boolean pressing) {
-    if (scoreNanos < (peers.areOverloaded() ? LONGEST_WAIT_NANOS : LASTING_NANOS)) {
+    boolean dear = peers.areOverloaded() || (isTight() && !pressing);
+    if (scoreNanos < (dear ? LONGEST_WAIT_NANOS : LASTING_NANOS)) {
       return false;
     }
     return pressing
@@ -130,6 +142,6 @@ final class VerdictBudget {
   }
 
   private double price() {
-    return Math.min(1, peers.up().size() / HOSTS_AT_FULL_PRICE);
+    return isTight() ? 1 : Math.min(1, peers.up().size() / HOSTS_AT_FULL_PRICE);
   }
 }

@@ -47,7 +47,7 @@ public final class ShardControl {
   private final List<Served> loops = new ArrayList<>();
   private long replayedBytes;
 
-  private record Served(Hop hop, ShardService service, WorkScheduler work) {}
+  private record Served(Hop hop, ShardService service, Lookout lookout) {}
 
   public ShardControl(
       Ports ports,
@@ -74,10 +74,7 @@ public final class ShardControl {
     new TermIssuer(ports, messenger, controller, roster, map, health, receipts).listen();
     complainant = new Complainant(ports, messenger, controller, roster, health);
     map.onMove(this::requireRoom);
-    new ProbeService(ports)
-        .serve(
-            messenger,
-            () -> askAll(loop -> loop.work().isShedding()).map(all -> all.contains(true)));
+    new ProbeService(ports).serve(messenger, probe -> askAll(loop -> loop.lookout().reply(probe)));
     controller.reportUnsureTables(
         () ->
             askAll(loop -> loop.service().unsureTables())
@@ -123,7 +120,9 @@ public final class ShardControl {
       LongSupplier ownGraceNanos) {
     replayedBytes = work.memory().keptBytes();
     Hop back = toLoop.back();
-
+    var lookout =
+        new Lookout(
+            loop, seen, ownGraceNanos, work, said -> back.tell(() -> complainant.send(said)));
     var service =
         new ShardService(
             loop,
@@ -131,8 +130,7 @@ public final class ShardControl {
             work,
             seen,
             store,
-            new Lookout(
-                loop, seen, ownGraceNanos, work, said -> back.tell(() -> complainant.send(said))),
+            lookout,
             new DueReceipts(loop.scheduler(), seen, due -> back.tell(() -> receipts.spread(due))),
             check ->
                 new Reports(loop.scheduler(), seen, check, all -> back.ask(() -> map.report(all))));
@@ -140,7 +138,7 @@ public final class ShardControl {
     if (controller.diskWasPutBack() || controller.diskIsCopy()) {
       service.doubtAgeOfReplicas(controller.diskWasPutBack());
     }
-    loops.add(new Served(toLoop, service, work));
+    loops.add(new Served(toLoop, service, lookout));
     return service;
   }
 
