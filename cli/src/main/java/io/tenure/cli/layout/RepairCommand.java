@@ -30,9 +30,7 @@ public final class RepairCommand implements Subcommand {
     order(host, out, "resume", Map.of());
   }
 
-  @Command(
-      description =
-          "Sets how much each host may copy in a second. The default is 32MiB, or 64MiB in cells.")
+  @Command(description = "Sets how much each host may copy in a second. The default is 64MiB.")
   void throttle(
       @Parameters(paramLabel = "SIZE", description = "Such as 8MiB.") Size rate,
       @Mixin HostOption host,

@@ -195,7 +195,7 @@ public final class Gatekeeper implements HostPolicy {
     }
     if (paced
         && (isPaused()
-            || first.throttle.behind(Terms.lacksACopy(shard), ports.scheduler().nowNanos()))) {
+            || first.throttle.behind(Throttle.Need.of(shard), ports.scheduler().nowNanos()))) {
       return null;
     }
     // A shard's last copy is worth half of the headroom.
@@ -334,13 +334,13 @@ public final class Gatekeeper implements HostPolicy {
   }
 
   /** Completes once no loan stands in a page's way, and the throttle lets it pass. */
-  private Async<Done> clear(int table, long bytes, boolean paced, boolean refill) {
+  private Async<Done> clear(int table, long bytes, boolean paced, Throttle.Need need) {
     if (disk.excluding(table, lender.lentBytes(table) + bytes, 0) != null) {
       // Loans that were made before this copy was admitted shrink as they are renewed.
       lender.recallAbove(0);
       return Async.refused(new Refusal(ErrorCode.UNAVAILABLE, "the room is lent"));
     }
-    return paced ? throttle.spend(bytes, refill) : Async.DONE;
+    return paced ? throttle.spend(bytes, need) : Async.DONE;
   }
 
   private final class Room implements Reservation {
@@ -368,8 +368,8 @@ public final class Gatekeeper implements HostPolicy {
         return Async.refused(
             new Refusal(ErrorCode.RULES_UNMET, ports.self() + " has no more room"));
       }
-      boolean refill = Terms.lacksACopy(views.current().shard(shard.packed()));
-      return atFirst(() -> first.clear(table, bytes, paced, refill))
+      var need = Throttle.Need.of(views.current().shard(shard.packed()));
+      return atFirst(() -> first.clear(table, bytes, paced, need))
           .handle(
               _ ->
                   paced && isPaused()

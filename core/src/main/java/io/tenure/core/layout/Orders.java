@@ -16,10 +16,8 @@ import java.util.function.Function;
 
 /** The controller's state machine of drains, the pace of repair, and the cells. */
 final class Orders implements StateMachine<LayoutCommand, LayoutOrders, LayoutOrders> {
-  private static final long DEFAULT_BYTES_PER_SECOND = 32 << 20;
-
-  /** In a cell, four hosts make all of a lost one's copies. It is about half of a gigabit link. */
-  private static final long DEFAULT_IN_CELLS = 64 << 20;
+  /** About half of a gigabit link. In a cell, or after a rack's loss, few hosts share a repair. */
+  private static final long DEFAULT_BYTES_PER_SECOND = 64 << 20;
 
   private final Function<LayoutCommand, Async<LayoutOrders>> commit;
   private final List<Runnable> listeners = new ArrayList<>();
@@ -51,10 +49,7 @@ final class Orders implements StateMachine<LayoutCommand, LayoutOrders, LayoutOr
   }
 
   static long bytesPerSecond(LayoutOrders given) {
-    if (given.getBytesPerSecond() != 0) {
-      return given.getBytesPerSecond();
-    }
-    return given.getCells().getCellsCount() > 0 ? DEFAULT_IN_CELLS : DEFAULT_BYTES_PER_SECOND;
+    return given.getBytesPerSecond() != 0 ? given.getBytesPerSecond() : DEFAULT_BYTES_PER_SECOND;
   }
 
   boolean paused() {

@@ -20,7 +20,7 @@ class ThrottleTest implements Scheduler {
     "true, true, 0, 64",
     "true, true, 32, 32",
     "true, false, 0, 64",
-    "false, true, 0, 32"
+    "false, true, 0, 64"
   })
   void theRateThatIsShownHoldsHoweverLongCopyingLasts(
       boolean inCells, boolean refill, long orderedMib, int mib) {
@@ -45,7 +45,7 @@ class ThrottleTest implements Scheduler {
       timers.clear();
       due.forEach(Runnable::run);
       if (page.isDone()) {
-        page = throttle.spend(1 << 20, refill);
+        page = throttle.spend(1 << 20, refill ? Throttle.Need.REFILL : Throttle.Need.MOVE);
         mib++;
       }
     }
