@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * than any that a copy can ask for.
  */
 final class Bookmark {
-  private static final int ROWS = 1024;
+  private static final int ROWS = 4096;
 
   /** Frees the rows of a copy that was given up. */
   private static final long LASTS_NANOS = Duration.ofSeconds(5).toNanos();

@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the log as {@link Log} does, but first from what other threads were asked to read. */
 final class ReadAhead {
+  /** The largest page of a copy. */
+  static final int MOST_BYTES = 1 << 20;
+
   /** More piles up only if reads came too late, or their records changed. */
-  private static final int MOST_KEPT_BYTES = 1 << 20;
+  private static final int MOST_KEPT_BYTES = 2 * MOST_BYTES;
 
   private final Log log;
   private final Long2ObjectMap<ByteBuffer> byAddress = new Long2ObjectOpenHashMap<>(0);

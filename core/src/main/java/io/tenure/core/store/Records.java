@@ -236,7 +236,7 @@ abstract sealed class Records implements Store.Replica permits LogReplica {
     for (; row != null; row = bookmark.next(row.position(), limit)) {
       ShardEntry entry = page.isEmpty() || budget.isLeft() ? whole(row) : null;
       if (entry == null) {
-        var _ = bookmark.readAhead(log, Math.min(maxBytes, Budget.MOST_BYTES));
+        var _ = bookmark.readAhead(log, Math.min(maxBytes, ReadAhead.MOST_BYTES));
         return new Store.Page(page, row.position() - 1);
       }
       page.add(entry);

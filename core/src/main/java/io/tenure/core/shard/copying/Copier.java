@@ -14,7 +14,6 @@ import io.tenure.core.shard.Replicas;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.view.Views;
 import io.tenure.core.wire.ShardState;
-import io.tenure.core.work.Work;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -97,6 +96,7 @@ public final class Copier {
   private final Replicas replicas;
   private final PlacementCheck placementCheck;
   private final CopySteps steps;
+  private final PageSize pageSize;
   private final Consumer<Replica> onCopied;
   private final Set<Replica> waiting = new LinkedHashSet<>();
   private final Pool paced = new Pool(PACED_COPIES);
@@ -126,6 +126,7 @@ public final class Copier {
     this.replicas = replicas;
     this.placementCheck = placementCheck;
     this.steps = steps;
+    pageSize = new PageSize(ports.heapBytes());
     this.onCopied = onCopied;
   }
 
@@ -179,10 +180,14 @@ public final class Copier {
     }
   }
 
-  /** A shard that lacks a copy does not wait for those that only move theirs. */
+  /** A shard that lacks a copy does not wait for those that have more, or only move theirs. */
   private long rivals(Pool pool, Need need) {
     return pool.equals(paced) && need.lacksACopy()
-        ? pool.running.stream().map(this::stateOf).filter(Terms::lacksACopy).count()
+        ? pool.running.stream()
+            .map(this::stateOf)
+            .filter(state -> state != null && Terms.lacksACopy(state))
+            .filter(state -> steps.soundCopies(state) <= need.soundCopies())
+            .count()
         : pool.running.size();
   }
 
@@ -200,14 +205,10 @@ public final class Copier {
     waiting.removeIf(replica -> replica.complete() || !isMember(replica));
     setbacks.keySet().retainAll(waiting);
     waiting.forEach(this::enqueue);
-    ticksBehind = paced.running.stream().anyMatch(this::isPressing) ? ticksBehind + 1 : 0;
+    ticksBehind =
+        paced.running.stream().anyMatch(each -> steps.isPressing(each.id)) ? ticksBehind + 1 : 0;
     paced.size = Math.min(MOST_PACED_COPIES, PACED_COPIES + ticksBehind / TICKS_FOR_ONE_MORE);
     startCopies();
-  }
-
-  private boolean isPressing(Replica replica) {
-    ShardState state = stateOf(replica);
-    return state != null && steps.kindOf(state) != Work.REPAIR;
   }
 
   private void tryToStart(Pool pool, Replica replica) {
@@ -245,7 +246,9 @@ public final class Copier {
     Async<Copy.Outcome> filled =
         new Copy(
                 messenger,
+                ports.scheduler(),
                 steps,
+                pageSize,
                 replica,
                 sources.stream()
                     .map(source -> Loops.address(views.current().hosts(), source, replica.id))

@@ -1,6 +1,7 @@
 package io.tenure.core.shard.copying;
 
 import io.tenure.core.port.Address;
+import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.HostPolicy;
@@ -26,7 +27,9 @@ final class Copy {
   }
 
   private final Messenger messenger;
+  private final Scheduler scheduler;
   private final CopySteps steps;
+  private final PageSize pageSize;
   private final Replica replica;
   private final PageSink sink;
   private final Queue<Address> sources;
@@ -34,16 +37,21 @@ final class Copy {
   private final BooleanSupplier wanted;
   private final Async<Outcome> result = new Async<>();
   private Outcome ifSourcesRunOut = Outcome.FRUITLESS;
+  private long askedNanos;
 
   Copy(
       Messenger messenger,
+      Scheduler scheduler,
       CopySteps steps,
+      PageSize pageSize,
       Replica replica,
       List<Address> sources,
       HostPolicy.Reservation reservation,
       BooleanSupplier wanted) {
     this.messenger = messenger;
+    this.scheduler = scheduler;
     this.steps = steps;
+    this.pageSize = pageSize;
     this.replica = replica;
     sink = new PageSink(replica);
     this.sources = new ArrayDeque<>(sources);
@@ -64,7 +72,9 @@ final class Copy {
       result.complete(wanted.getAsBoolean() ? ifSourcesRunOut : Outcome.INTERRUPTED);
       return;
     }
-    CopyRequest request = sink.request();
+    int bytes = steps.isPressing(replica.id) ? pageSize.bytes() : PageSize.LEAST_BYTES;
+    CopyRequest request = sink.request().toBuilder().setPageBytes(bytes).build();
+    askedNanos = scheduler.nowNanos();
     messenger
         .call(source, request, CopyPage.class, 2 * Timings.PAGE_PATIENCE_NANOS)
         .then(page -> steps.store(replica.id, page, () -> store(request, page)))
@@ -75,6 +85,7 @@ final class Copy {
               }
             },
             refusal -> {
+              noteTime(0);
               ifSourcesRunOut = Outcome.INTERRUPTED;
               nextSource();
             });
@@ -99,8 +110,16 @@ final class Copy {
       if (finished) {
         result.complete(Outcome.FINISHED);
       } else {
+        paced.always(() -> noteTime(page.getSerializedSize()));
         paced.whenDone(go -> fetch(), refusal -> result.complete(Outcome.INTERRUPTED));
       }
+    }
+  }
+
+  /** Moves wait for their own share, which says nothing of a repair's pages. */
+  private void noteTime(int pageBytes) {
+    if (steps.isPressing(replica.id)) {
+      pageSize.took(scheduler.nowNanos() - askedNanos, pageBytes);
     }
   }
 

@@ -22,7 +22,7 @@ public record CopySteps(Peer self, WorkScheduler work, Views views) {
         self,
         WorkScheduler.NO_DEADLINE,
         () -> {
-          work.moved(page.getSerializedSize());
+          payFor(page);
           return step.get();
         });
   }
@@ -35,9 +35,23 @@ public record CopySteps(Peer self, WorkScheduler work, Views views) {
         Timings.PAGE_PATIENCE_NANOS,
         () -> {
           CopyPage page = step.get();
-          work.moved(page.getSerializedSize());
+          payFor(page);
           return page;
         });
+  }
+
+  /**
+   * Other work's bytes go on to two more replicas. A page's are only sent, or received and written,
+   * which was measured at under half of that (journal/cheaper-moves.md).
+   */
+  private void payFor(CopyPage page) {
+    work.moved(page.getSerializedSize() / 2);
+  }
+
+  /** Whether the shard lacks a sound copy, so that clients must put up with its repair. */
+  boolean isPressing(ShardId shard) {
+    ShardState state = views.current().shard(shard.packed());
+    return state != null && kindOf(state) != Work.REPAIR;
   }
 
   /** A page for a shard's primary goes at once, since clients wait for it. */
@@ -50,7 +64,7 @@ public record CopySteps(Peer self, WorkScheduler work, Views views) {
     return work.run(state == null ? Work.URGENT : kindOf(state), 0, patienceNanos, job);
   }
 
-  Work kindOf(ShardState state) {
+  private Work kindOf(ShardState state) {
     int copies = soundCopies(state);
     return copies <= 1
         ? Work.URGENT

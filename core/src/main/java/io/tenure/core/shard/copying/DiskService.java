@@ -21,9 +21,6 @@ import java.util.function.LongPredicate;
 
 /** Answers other hosts' questions about this disk, whether or not it belongs to any term. */
 public record DiskService(Peer self, Replicas replicas, Primaries primaries, CopySteps steps) {
-  /** The store reads so much in about half a millisecond, and no client is held up longer. */
-  private static final int PAGE_BYTES = 256 << 10;
-
   /** A loop that is asked for another's shard must not say that this host has no copy. */
   public void serve(Messenger messenger, LongPredicate isOwnShard) {
     messenger.serve(
@@ -46,7 +43,7 @@ public record DiskService(Peer self, Replicas replicas, Primaries primaries, Cop
       return Async.DONE;
     }
     PositionRange first = request.getMissing(0);
-    return replica.disk().fetchPage(first.getAfter(), first.getThrough(), PAGE_BYTES);
+    return replica.disk().fetchPage(first.getAfter(), first.getThrough(), pageBytes(request));
   }
 
   private CopyPage page(CopyRequest request) {
@@ -61,12 +58,17 @@ public record DiskService(Peer self, Replicas replicas, Primaries primaries, Cop
           && request.getHistoryList().getLast().getTerm() <= replica.term()) {
         // The asker heard of a commit that this disk forgot in a restart. The term will make it
         // again.
-        return source.offer(request.toBuilder().setCommitted(committed).build(), PAGE_BYTES);
+        return source.offer(
+            request.toBuilder().setCommitted(committed).build(), pageBytes(request));
       }
       // A later term has committed part of this tail, so this host is not the primary any more.
       primaries.resign(request.getShard());
     }
-    return source.offer(request, PAGE_BYTES);
+    return source.offer(request, pageBytes(request));
+  }
+
+  private static int pageBytes(CopyRequest request) {
+    return Math.clamp(request.getPageBytes(), PageSize.LEAST_BYTES, PageSize.MOST_BYTES);
   }
 
   public DiskReports reports(DiskInquiry inquiry, long declaredCurrentAfter) {
