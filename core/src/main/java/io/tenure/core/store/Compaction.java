@@ -40,9 +40,13 @@ final class Compaction {
 
   private static final int MOST_DUE_BYTES = 8 << 20;
 
+  /** The log syncs each one's header before the clients' next frames. */
+  private static final int MOST_COLD_AHEAD = 3;
+
   private final Parts parts;
   private final Scheduler scheduler;
   private final Log log;
+  private final ColdSegments cold;
   private final Mover mover;
   private final Deque<LogReplica> unmoved;
   private final Deque<LogReplica> replicas;
@@ -50,6 +54,7 @@ final class Compaction {
   private final Runnable done;
   private final Work kind;
   private final long firstSegment;
+  private final long appendedAtStart;
   private final ByteBuffer rows = ByteBuffer.allocate(FRAME_ROWS * Row.BYTES);
   private double pace;
 
@@ -72,7 +77,8 @@ final class Compaction {
     this.parts = parts;
     scheduler = parts.ports().scheduler();
     log = parts.log();
-    mover = new Mover(log, condemned);
+    cold = new ColdSegments(log, parts.segments());
+    mover = new Mover(log, cold, condemned);
     replicas = new ArrayDeque<>(parts.replicas());
     boolean moves = condemned.stream().anyMatch(segment -> segment.liveBytes > 0);
     unmoved = new ArrayDeque<>(moves ? replicas : List.of());
@@ -82,6 +88,8 @@ final class Compaction {
     kind = condemned.stream().anyMatch(segment -> segment.doomed) ? Work.PURGE : Work.REPAIR;
     firstSegment = Segment.numberOf(log.end());
     appendedAtRest = log.appendedBytes();
+    appendedAtStart = appendedBytes();
+    log.supply(cold, this::wantsColdSegment);
   }
 
   /** The room that a hurried compaction of so many bytes takes, with what clients add meanwhile. */
@@ -100,31 +108,54 @@ final class Compaction {
     pace = HURRIED_RATIO;
   }
 
-  long writtenBytes() {
-    return ownBytes;
+  /** The room that it has written in, or has taken to write in. */
+  long takenBytes() {
+    return ownBytes + Math.max(0, cold.roomBytes() - cold.growthBytes());
+  }
+
+  private long appendedBytes() {
+    return log.appendedBytes() + cold.appendedBytes();
+  }
+
+  /**
+   * It needs enough until the log's next segment. While clients add little, the log's own segments
+   * are as good.
+   */
+  private boolean wantsColdSegment() {
+    long clientsBytes = appendedBytes() - appendedAtStart - ownBytes;
+    return !hurried
+        && clientsBytes * HURRIED_RATIO > ownBytes
+        && cold.roomBytes() < Math.clamp(pace, 1, MOST_COLD_AHEAD) * parts.segments().targetBytes()
+        && cold.wouldFillAnother(condemned.stream().mapToLong(each -> each.liveBytes).sum());
   }
 
   void step() {
-    long before = log.appendedBytes();
+    long before = appendedBytes();
     long owed = owedBytes();
     long due = dueBytes();
     var budget = new Budget(scheduler, stepBytes(), due);
     // The next step can move only what this one gathers, and may owe as much again.
     long readAhead = Math.clamp(2 * Math.max(owed, due), Budget.MOST_BYTES, MOST_DUE_BYTES);
     while (mover.hasNext() && budget.isLeft()) {
-      long end = log.appendedBytes();
+      long end = appendedBytes();
       mover.moveNext();
-      budget.spend(log.appendedBytes() - end);
+      budget.spend(appendedBytes() - end);
     }
     Async<Done> read = mover.hasNext() ? Async.DONE : gather(readAhead, due);
-    while (unmoved.isEmpty() && !mover.hasNext() && !replicas.isEmpty() && budget.isLeft()) {
+    boolean allMoved = unmoved.isEmpty() && !mover.hasNext();
+    if (allMoved) {
+      cold.close();
+      log.supply(null, () -> false);
+    }
+    boolean awaitsCold = cold.isBackedUp() || (allMoved && !cold.synced().isDone());
+    while (allMoved && !awaitsCold && !replicas.isEmpty() && budget.isLeft()) {
       if (!replicas.getFirst().isOnDisk() || snapshot(replicas.getFirst(), budget)) {
         replicas.removeFirst();
         inReplica = false;
       }
     }
     parts.rollCall().writeSecondCopies();
-    long written = log.appendedBytes() - before;
+    long written = appendedBytes() - before;
     ownBytes += written;
     owedAtRest = owed - written;
     restingSince = scheduler.nowNanos();
@@ -135,9 +166,11 @@ final class Compaction {
       log.anchor(firstSegment);
       // Until a mark has a copy of the last page, a power cut can garble it though it has synced.
       parts.writer().sync(this::finish);
-    } else if (log.isBackedUp() || (!behind && ownBytes - ownBytesSynced > MOST_BYTES_AHEAD)) {
+    } else if (awaitsCold
+        || log.isBackedUp()
+        || (!behind && ownBytes - ownBytesSynced > MOST_BYTES_AHEAD)) {
       ownBytesSynced = ownBytes;
-      parts.writer().syncUnmarked(goOn);
+      cold.synced().always(() -> parts.writer().syncUnmarked(goOn));
     } else {
       scheduler.after(behind ? 0 : PAUSE_NANOS, goOn);
     }

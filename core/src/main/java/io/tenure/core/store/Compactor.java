@@ -212,7 +212,7 @@ final class Compactor {
       segments.spares.drop();
     }
 
-    boolean due = wanted || (newest - sweptThrough) * segmentBytes > stride;
+    boolean due = wanted || segments.bytesBetween(sweptThrough, newest) > stride;
     if (due || garbage > allowed || hasDoomed(sealed)) {
       long borrowable = kept == 0 ? 0 : segments.futureHeadBytes();
       // Copies that took the reserve would have saves refused until the compaction ends.
@@ -244,7 +244,7 @@ final class Compactor {
    * needs.
    */
   private void steer(Compaction running, long room, long kept, long nextBytes) {
-    long left = Math.max(0, sweepBytes - running.writtenBytes());
+    long left = Math.max(0, sweepBytes - running.takenBytes());
     long borrowed = Math.clamp(condemnedBytes - nextBytes, 0, segments.futureHeadBytes());
     long held = hold(left - borrowed, kept);
     // The next look comes a segment later, and clients get only half of what is left after that.
@@ -264,7 +264,7 @@ final class Compactor {
   private long hold(long compactionBytes, long kept) {
     long underWay = Math.min(UNDER_WAY_BYTES, segments.liveBytes() / 2);
     long bytes = kept == 0 ? 0 : compactionBytes + segments.futureHeadBytes() + underWay;
-    segments.spares.hold(bytes, kept == 0 ? 0 : kept + log.unsyncedBytes());
+    segments.spares.hold(bytes, kept == 0 ? 0 : kept + log.comingBytes());
     owedBytes = segments.spares.missingBytes(segments.targetBytes());
     return bytes;
   }

@@ -26,7 +26,7 @@ final class LedgerSearch {
     search(segment, contents);
     long left = MOST_BYTES_AHEAD;
     for (Segment later : segments.all()) {
-      if (later.number() > segment.number() && left > 0) {
+      if (later.number() > segment.number() && left > 0 && !segments.isCold(later)) {
         var in = ByteBuffer.allocate((int) Math.min(left, later.file.size()));
         later.read(0, in);
         search(later, in.flip());

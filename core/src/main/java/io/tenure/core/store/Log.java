@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +48,12 @@ final class Log {
   private int backlogBytes;
   private @Nullable Segment active;
   private Batch.@Nullable Written lastWrite;
+  private int segmentTarget;
   private int segmentLimit;
   private boolean takesVouches;
+  private boolean takesColdSegments;
+  private @Nullable ColdSegments cold;
+  private BooleanSupplier wantsCold = () -> false;
   private long replayFrom;
   private long end;
   private long writtenEnd;
@@ -139,6 +144,17 @@ final class Log {
     takesVouches = true;
   }
 
+  /** Not while release 0.5.0 may yet read the log: it would not look past one for an echo. */
+  void allowColdSegments() {
+    takesColdSegments = true;
+  }
+
+  /** It is given them between two of the log's own, so that none of those is cut short. */
+  void supply(@Nullable ColdSegments taker, BooleanSupplier wantsAnother) {
+    cold = taker;
+    wantsCold = wantsAnother;
+  }
+
   /** Not while release 0.3.1, which would stop at one, may yet read the log. */
   boolean takesVouches() {
     return takesVouches;
@@ -165,6 +181,10 @@ final class Log {
 
   private Batch gathering(int frameBytes) {
     if (active == null || isFullFor(frameBytes)) {
+      while (takesColdSegments && cold != null && wantsCold.getAsBoolean()) {
+        cold.add(beginSegment());
+        ports.probe().count("store_cold_segment");
+      }
       beginSegment();
     }
     copyHeaders();
@@ -194,8 +214,7 @@ final class Log {
   private boolean isFullFor(int frameBytes) {
     int offset = Segment.offsetOf(end);
     return offset >= segmentLimit
-        || (offset >= segments.targetBytes()
-            && offset + frameBytes > segmentLimit + Batch.PAGE_BYTES);
+        || (offset >= segmentTarget && offset + frameBytes > segmentLimit + Batch.PAGE_BYTES);
   }
 
   private long appended(Batch batch) {
@@ -350,6 +369,11 @@ final class Log {
     return bytes;
   }
 
+  /** The same, with what cold segments are sure to take. */
+  long comingBytes() {
+    return unsyncedBytes() + (cold == null ? 0 : cold.growthBytes());
+  }
+
   boolean isSynced() {
     return end == syncedEnd;
   }
@@ -369,16 +393,18 @@ final class Log {
     echoes.shrink();
   }
 
-  private void beginSegment() {
+  private Segment beginSegment() {
     var header =
         new SegmentHeader(
             Segment.numberOf(end) + 1, ports.random().nextInt(), Segment.offsetOf(end), replayFrom);
     uncopied.addAll(headersToCopy());
-    Segment segment = segments.begin(header, unsyncedBytes());
+    Segment segment = segments.begin(header, comingBytes());
     active = segment;
-    segmentLimit = (int) Math.max(segments.targetBytes(), segment.file.size() - Batch.PAGE_BYTES);
+    segmentTarget = segments.targetBytes(segment.file);
+    segmentLimit = (int) Math.max(segmentTarget, segment.file.size() - Batch.PAGE_BYTES);
     end = beginBatch(segment, 0).end();
     ports.scheduler().soon(onNewSegment);
+    return segment;
   }
 
   /** The newest one's. When replay moves on, also those whose copies may now be deleted. */

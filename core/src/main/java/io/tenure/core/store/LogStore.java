@@ -256,6 +256,9 @@ public final class LogStore implements Store {
     if (oldest.atLeast(Release.V0_4)) {
       log.allowVouches();
     }
+    if (oldest.atLeast(Release.V0_5_1)) {
+      log.allowColdSegments();
+    }
   }
 
   private Recovery recover(@Nullable Mark mark, boolean marksLost) {

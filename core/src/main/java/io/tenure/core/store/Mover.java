@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Takes records out of condemned segments, to the log's end. It gathers many moves, has other
- * threads read for all of them, and then makes them. What they could not read is read here. A
- * record that has changed meanwhile is left where it is.
+ * Takes records out of condemned segments, to {@link ColdSegments} or else the log's end. It
+ * gathers many moves, has other threads read for all of them, and then makes them. What they could
+ * not read is read here. A record that has changed meanwhile is left where it is.
  */
 final class Mover {
   private static final int MOST_MOVES = 16_384;
@@ -36,7 +36,22 @@ final class Mover {
     }
   }
 
+  /** A record's new place, of which its row has yet to be told. */
+  private record Moved(
+      LogReplica replica, int number, Row row, long headAt, long bodyAt, int bodyBytes) {
+    void note() {
+      replica.state.index().put(number, row.position(), headAt, bodyAt, row.headBytes(), bodyBytes);
+    }
+
+    void noteUnlessChanged() {
+      if (isUnchanged(replica, number, row)) {
+        note();
+      }
+    }
+  }
+
   private final Log log;
+  private final ColdSegments cold;
 
   /** By number, from the first. Every row is looked up here, so it must stay in the cache. */
   private final BitSet condemned = new BitSet();
@@ -47,8 +62,9 @@ final class Mover {
   private ByteBuffer space = ByteBuffer.allocate(0);
   private long gatheredBytes;
 
-  Mover(Log log, List<Segment> segments) {
+  Mover(Log log, ColdSegments cold, List<Segment> segments) {
     this.log = log;
+    this.cold = cold;
     firstCondemned = segments.stream().mapToLong(Segment::number).min().orElse(0);
     segments.forEach(segment -> condemned.set(Math.toIntExact(segment.number() - firstCondemned)));
   }
@@ -91,15 +107,17 @@ final class Mover {
 
   void moveNext() {
     Move move = moves.remove();
-    Index index = move.replica.state.index();
-    if (move.replica.isOnDisk()
-        && move.number < index.size()
-        && index.get(move.number).equals(move.row)) {
+    if (isUnchanged(move.replica, move.number, move.row)) {
       make(move);
     }
   }
 
-  /** Reads on this thread. Not while any is gathered. */
+  private static boolean isUnchanged(LogReplica replica, int number, Row row) {
+    Index index = replica.state.index();
+    return replica.isOnDisk() && number < index.size() && index.get(number).equals(row);
+  }
+
+  /** Reads on this thread. Not while any is gathered, or the cold segments are open. */
   void moveNow(LogReplica replica, int number) {
     space.clear();
     make(plan(replica, number));
@@ -135,12 +153,22 @@ final class Mover {
         withBody
             ? Frames.moveWhole(move.head, move.frame, headBytes)
             : Frames.moveHead(move.head, move.frame);
-    long address = log.append(move.frame, at, 0, 0, States.NO_SLOT);
-    if (withBody) {
-      bodyAt = address;
-      bodyBytes = Frames.bytesAt(move.frame, at);
+    int bytes = Frames.bytesAt(move.frame, at);
+    boolean goesCold = cold.prepare(bytes);
+    long address = goesCold ? cold.nextAddress() : log.append(move.frame, at, 0, 0, States.NO_SLOT);
+    var moved =
+        new Moved(
+            move.replica,
+            move.number,
+            row,
+            address,
+            withBody ? address : bodyAt,
+            withBody ? bytes : bodyBytes);
+    if (goesCold) {
+      cold.append(move.frame, at, moved::noteUnlessChanged);
+    } else {
+      moved.note();
     }
-    index.put(move.number, row.position(), address, bodyAt, headBytes, bodyBytes);
   }
 
   private ByteBuffer take(int bytes) {

@@ -159,7 +159,7 @@ final class SegmentReader {
   private void load(Segment segment) {
     SegmentEnds ends = endsOf(segment);
     List<Parity.Patch> copies = ends == null ? List.of() : ends.patches();
-    int bytes = Math.toIntExact(segment.file.size());
+    int bytes = segments.isCold(segment) ? Batch.PAGE_BYTES : Math.toIntExact(segment.file.size());
     for (Parity.Patch copy : copies) {
       bytes = Math.max(bytes, copy.end());
     }

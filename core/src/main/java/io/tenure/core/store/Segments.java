@@ -98,6 +98,25 @@ final class Segments {
     return Math.clamp(liveBytes / 256, (int) baseBytes, MOST_BYTES);
   }
 
+  /**
+   * The same for one file. One of the usual size is not grown: it would leave as much room unused
+   * among the spares, and new blocks cost more to sync.
+   */
+  int targetBytes(Disk.File file) {
+    return file.size() < USUAL_BYTES ? targetBytes() : Math.min(targetBytes(), USUAL_BYTES);
+  }
+
+  /** About how much of the log lies in the segments from one number up to another. */
+  long bytesBetween(long first, long end) {
+    long bytes = 0;
+    for (long number = first; number < end; number++) {
+      Segment segment = numbered(number);
+      long size = segment == null ? 0 : segment.file.size();
+      bytes += size < USUAL_BYTES ? targetBytes() : Math.min(size, targetBytes());
+    }
+    return bytes;
+  }
+
   /** Oldest first. */
   Collection<Segment> all() {
     return byNumber.values();
@@ -124,6 +143,12 @@ final class Segments {
 
   @Nullable Segment newest() {
     return byNumber.isEmpty() ? null : byNumber.get(byNumber.lastLongKey());
+  }
+
+  /** Whether the log has nothing in it but its header, as with {@link ColdSegments}. */
+  boolean isCold(Segment segment) {
+    Segment next = numbered(segment.number() + 1);
+    return next != null && next.header.previousEnd() == SegmentHeader.BYTES;
   }
 
   Segment begin(SegmentHeader header, long unsyncedBytes) {
