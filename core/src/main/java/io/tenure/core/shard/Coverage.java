@@ -109,9 +109,9 @@ public final class Coverage {
 
   /**
    * Where nothing is {@link #unheard}, in a log that goes on from this one by that history. Having
-   * been a member, it has all that its own last term acknowledged, unless it was put back. A disk
-   * in doubt may have lost its last write, but a record's vouch is a later write than the record's.
-   * One that has committed nothing could be of any log, unless the history names its term.
+   * been a member, it has all that its own last term acknowledged, unless it was put back: the
+   * history shows that, or if an older release wrote it, only the machine may. A disk in doubt may
+   * have lost its last write, but a record's vouch is a later write than the record's. One that has committed nothing could be of any log, unless the history names its term.
    *
    * @param agreed how far the two logs are the same
    */
@@ -120,10 +120,11 @@ public final class Coverage {
         (replica.disk().committed() > 0 || theirs.has(replica.term()))
             && !replica.vouch().mayBeOlder()
             && (!replica.inDoubt() || replica.vouch().unvouchedFrom() > 0);
-    return Ranges.NONE
-        .plus(0, committed)
-        .minus(theirs.savedAfter(hasItsTerm ? replica.term() : 0).minus(0, agreed))
-        .minus(unheard());
+    Ranges saved =
+        theirs
+            .savedAfter(hasItsTerm ? replica.term() : 0)
+            .plus(0, theirs.savedThrough(replica.term()));
+    return Ranges.NONE.plus(0, committed).minus(saved.minus(0, agreed)).minus(unheard());
   }
 
   /**

@@ -32,6 +32,25 @@ record History(List<TermSpan> spans) {
     return new History(result);
   }
 
+  /** Notes how far that term saved, unless a later one's primary has done so. */
+  History end(long term, long savedThrough) {
+    if (spans.isEmpty() || spans.getLast().getTerm() != term) {
+      return this;
+    }
+    var result = new ArrayList<>(spans);
+    result.add(result.removeLast().toBuilder().setSavedThrough(savedThrough).build());
+    return new History(result);
+  }
+
+  /** How far the log of each member of that term goes, unless it was put back; 0 if unknown. */
+  long savedThrough(long term) {
+    return spans.stream()
+        .filter(span -> span.getTerm() <= term && !span.getShortHanded())
+        .mapToLong(TermSpan::getSavedThrough)
+        .max()
+        .orElse(0);
+  }
+
   /** The terms after that one never opened, and so acknowledged as little as short-handed ones. */
   History unopenedAfter(long term) {
     return new History(
@@ -58,7 +77,7 @@ record History(List<TermSpan> spans) {
         saved = saved.plus(0, span.getFirst() - 1);
       }
       if (span.getTerm() > term && !span.getShortHanded()) {
-        saved = saved.plus(span.getFirst() - 1 - span.getInherited(), end(at));
+        saved = saved.plus(span.getFirst() - 1 - span.getInherited(), last(at));
       }
     }
     return saved;
@@ -78,7 +97,7 @@ record History(List<TermSpan> spans) {
     for (int mine = spans.size() - 1; mine >= 0; mine--) {
       for (int theirs = other.spans.size() - 1; theirs >= 0; theirs--) {
         if (spans.get(mine).getTerm() == other.spans.get(theirs).getTerm()) {
-          long shared = Math.min(limit, Math.min(end(mine), other.end(theirs)));
+          long shared = Math.min(limit, Math.min(last(mine), other.last(theirs)));
           if (shared >= spans.get(mine).getFirst()) {
             return shared;
           }
@@ -88,7 +107,7 @@ record History(List<TermSpan> spans) {
     return 0;
   }
 
-  private long end(int span) {
+  private long last(int span) {
     return span + 1 < spans.size() ? spans.get(span + 1).getFirst() - 1 : Long.MAX_VALUE;
   }
 }

@@ -78,6 +78,11 @@ public final class Replica {
     return history;
   }
 
+  /** See {@link History#savedThrough}. */
+  public long savedThrough(long endedTerm) {
+    return history.savedThrough(endedTerm);
+  }
+
   /** The last term whose starting tail this disk took. */
   public long term() {
     return term;
@@ -129,6 +134,7 @@ public final class Replica {
 
   /** Starts a term as its primary, whose own tail is the term's. */
   public TermStart lead(long newTerm, boolean shortHanded, boolean vouching) {
+    history = history.end(term, vouch.savedThrough());
     // The heads before it may have committed, and an incomplete member gets them as whole records.
     vouch.startAt(vouching ? vouch.firstUnvouched() : 0);
     promised = newTerm;

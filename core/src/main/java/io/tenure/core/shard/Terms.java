@@ -130,6 +130,13 @@ public final class Terms {
         : state.getEarlierSavingTerm();
   }
 
+  /** How far a disk goes whose last term is that one, unless it was put back; 0 if unknown. */
+  public static long savedThrough(ShardState state, long term) {
+    return term == lastSaving(state) && term < state.getOpen().getNumber()
+        ? state.getEarlierSavedThrough()
+        : 0;
+  }
+
   public static boolean isRecoveringDirectory(ShardState state) {
     return state.getRecovering() && state.getPlacement().getTable() == ShardId.DIRECTORY;
   }

@@ -27,6 +27,15 @@ public final class Vouch {
     return unvouchedFrom;
   }
 
+  /**
+   * No whole record past this has been acknowledged in the replica's term. If its last vouch is
+   * known, every member has the log so far.
+   */
+  long savedThrough() {
+    long last = replica.disk().last();
+    return unvouchedFrom == 0 || mayBeLost ? last : Math.min(last, unvouchedFrom - 1);
+  }
+
   /** Notes that every member has the entries before the position. Even old news takes a write. */
   public void write(long position) {
     unvouchedFrom = Math.max(unvouchedFrom, position);
@@ -73,9 +82,15 @@ public final class Vouch {
   /**
    * After a rebuild: cuts the tail at the first whole record that the lost members may have lacked.
    * They may have shown the state before it, and cannot have shown this one.
+   *
+   * @param savedThrough what is known of its term elsewhere. A disk that was put back may have a
+   *     record, and lack the vouch that followed
    */
-  public void dropUnvouched() {
+  public void dropUnvouched(long savedThrough) {
     Store.Replica disk = replica.disk();
+    if (unvouchedFrom > 0 && unvouchedFrom <= savedThrough) {
+      write(savedThrough + 1);
+    }
     long first = firstUnvouched();
     if (first <= disk.last()) {
       replica.probe.count("shard_unvouched_dropped");

@@ -131,7 +131,7 @@ public final class Primaries {
         if (state.getGivenUpIn() > 0 && isGathering(replica, term.getNumber())) {
           return;
         }
-        replica.vouch().dropUnvouched();
+        replica.vouch().dropUnvouched(Terms.savedThrough(state, replica.term()));
       }
       // A rebuilt map may have forgotten terms, and an early one commits without having opened.
       if (state.hasNext() && !state.getRecovering() && !state.hasEarly()) {

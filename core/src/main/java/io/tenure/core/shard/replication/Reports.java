@@ -122,6 +122,9 @@ public final class Reports {
             .setTerm(term.getNumber())
             .setPrimaryFilling(replica.coverage().hasGaps())
             .setFallsShort(!placementCheck.isFullSet(state, term));
+    if (state.hasNext() && !Terms.canSave(term)) {
+      progress.setEarlierSavedThrough(replica.savedThrough(Terms.lastSaving(state)));
+    }
     if (replica.complete()) {
       progress.addComplete(term.getMembers(0).getHost());
     }

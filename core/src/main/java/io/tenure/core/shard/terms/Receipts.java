@@ -8,6 +8,7 @@ import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.shard.ShardId;
+import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.CommitReceipt;
 import io.tenure.core.wire.CommitReceipts;
 import io.tenure.core.wire.CommitReceiptsRequest;
@@ -95,9 +96,8 @@ public final class Receipts {
         (_, disk) -> {
           // A rebuild's survivor need not have been a member of that term.
           boolean mustHaveIt = !state.getRecovering() || disk.getTerm() >= term;
-          return (mustHaveIt && disk.getLast() < committed)
-              ? DiskReport.getDefaultInstance()
-              : disk;
+          long due = mustHaveIt ? committed : Terms.savedThrough(state, disk.getTerm());
+          return disk.getLast() < due ? DiskReport.getDefaultInstance() : disk;
         });
     if (!sound.equals(answers) && committed > logged.committed(shard, term)) {
       ports.probe().count("shard_disk_behind_receipt");
