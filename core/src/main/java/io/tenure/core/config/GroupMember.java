@@ -130,6 +130,7 @@ public final class GroupMember {
     return new GroupView(
         parts.ports().self().cluster(),
         release.least(),
+        release.leastJoined(),
         held,
         seat(),
         lease.deadlines(),

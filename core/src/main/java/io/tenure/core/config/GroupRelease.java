@@ -21,10 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupRelease {
   private final Knowledge knowledge;
+  private final Release own;
   private @Nullable Release least;
 
   GroupRelease(Knowledge knowledge, Release own) {
     this.knowledge = knowledge;
+    this.own = own;
     knowledge.held().onChange(() -> least = null);
     // Within one configuration it never falls, so the search ends at this host's own.
     knowledge.onNews(_ -> least = least != null && least.atLeast(own) ? least : null);
@@ -36,6 +38,13 @@ final class GroupRelease {
       least = knowledge.cards().leastRelease(needed);
     }
     return least;
+  }
+
+  /** The same of the joined clusters alone. */
+  Release leastJoined() {
+    return least().atLeast(own)
+        ? least()
+        : knowledge.cards().leastRelease(Seats.clusters(Seats.joined(knowledge.held().get())));
   }
 
   /**

@@ -36,6 +36,7 @@ public final class GroupView {
 
   private final String cluster;
   private final Release release;
+  private final Release joinedRelease;
   private final Held held;
   private final @Nullable Seat seat;
   private final LeaseDeadlines leases;
@@ -45,6 +46,7 @@ public final class GroupView {
   GroupView(
       String cluster,
       Release release,
+      Release joinedRelease,
       Held held,
       @Nullable Seat seat,
       LeaseDeadlines leases,
@@ -52,6 +54,7 @@ public final class GroupView {
       Reach reach) {
     this.cluster = cluster;
     this.release = release;
+    this.joinedRelease = joinedRelease;
     this.held = held;
     this.seat = seat;
     this.leases = leases;
@@ -81,6 +84,11 @@ public final class GroupView {
    */
   public boolean runs(Release least) {
     return release.atLeast(least);
+  }
+
+  /** The same of every cluster that can come to hold a record, which no retired one can. */
+  public boolean heirsRun(Release least) {
+    return joinedRelease.atLeast(least);
   }
 
   /** Refuses a request of a host that is older than the group, and would misread its answer. */

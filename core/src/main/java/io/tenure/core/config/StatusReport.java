@@ -8,6 +8,7 @@ import io.tenure.core.config.change.Gone.Part;
 import io.tenure.core.config.change.Handovers;
 import io.tenure.core.config.change.HeldBack;
 import io.tenure.core.config.change.Seats;
+import io.tenure.core.port.Release;
 import io.tenure.core.wire.ClusterCard;
 import io.tenure.core.wire.Configuration;
 import io.tenure.core.wire.ListChain;
@@ -134,6 +135,12 @@ final class StatusReport {
                     && !isUnarchived(other.id(), other.state()));
   }
 
+  private boolean maySetAside(Handovers.Unfinished handover) {
+    return configuration.getRebuildsCount() > 0
+        && !ChainId.isDirectory(handover.chain())
+        && handover.waitsFor().isEmpty();
+  }
+
   private GroupStatus.Cluster cluster(String name, long id, String state) {
     SurveyReply reply = survey.replies().getOrDefault(id, SurveyReply.getDefaultInstance());
     boolean answers = survey.answers(id);
@@ -163,6 +170,13 @@ final class StatusReport {
     heldBack.stream()
         .filter(each -> each.holder().getClusterId() == id)
         .forEach(each -> notes.add("refuses the " + each.describe()));
+    if (!survey.release(id).atLeast(Release.V0_5_1)
+        && Seats.of(configuration, id) != null
+        && handovers.unfinished().stream().anyMatch(this::maySetAside)) {
+      notes.add(
+          "runs a release before 0.5.1. Until it is upgraded, a handover that must set a state"
+              + " aside cannot end");
+    }
     String refused = survey.cards().whyRefused(id);
     if (refused != null && id == asker) {
       notes.add(

@@ -111,7 +111,8 @@ public final class Coverage {
    * Where nothing is {@link #unheard}, in a log that goes on from this one by that history. Having
    * been a member, it has all that its own last term acknowledged, unless it was put back: the
    * history shows that, or if an older release wrote it, only the machine may. A disk in doubt may
-   * have lost its last write, but a record's vouch is a later write than the record's. One that has committed nothing could be of any log, unless the history names its term.
+   * have lost its last write, but a record's vouch is a later write than the record's. One that has
+   * committed nothing could be of any log, unless the history names its term.
    *
    * @param agreed how far the two logs are the same
    */

@@ -85,7 +85,7 @@ class KeptByOlderReleaseTest {
   @Test
   void aDeletionThatLostItsStandbyTooOutlivesTheArrival() throws Exception {
     returnOnceTheChangeHasLostItsStandby(Use.DELETION);
-    stage.awaitHandover("c");
+    upgradeAndAwaitHandover();
 
     assertThat(stage.shown("c", "escrow", id)).isEqualTo("NOT_FOUND");
   }
@@ -141,7 +141,7 @@ class KeptByOlderReleaseTest {
   void aChangeInMidMoveBetweenSoundClustersNeedsNoWord() throws Exception {
     gainOfKept = 0;
     SimNetwork.Fault undelivered = returnInMidMove(List.of());
-    stage.awaitHandover("c");
+    upgradeAndAwaitHandover();
     undelivered.heal();
 
     assertThat(Stage.text(stage.hold("e", "escrow", id))).isEqualTo("shield");
@@ -187,7 +187,7 @@ class KeptByOlderReleaseTest {
     stage.rebuild("e");
     stage.run(60);
     unjudged.heal();
-    stage.awaitHandover("c");
+    upgradeAndAwaitHandover();
 
     stage.rebuild("a");
     stage.awaitHandover("c");
@@ -329,6 +329,12 @@ class KeptByOlderReleaseTest {
     assertThat(lowered).as("the record, and its standbys' copies").isEqualTo(3);
   }
 
+  /** No state is set aside until then. */
+  private void upgradeAndAwaitHandover() {
+    stage.upgrade("a", "c", "e");
+    stage.awaitHandover("c");
+  }
+
   private void make(Use use) {
     SimClient client = stage.client("a");
     String tag = stage.await(client.look("escrow", id)).getTag();
@@ -350,7 +356,7 @@ class KeptByOlderReleaseTest {
         .anyMatch(note -> note.endsWith("--keep-older` at a host of c"));
 
     PuttingBack.keepOlder(stage, "c");
-    stage.awaitHandover("c");
+    upgradeAndAwaitHandover();
 
     assertThat(stage.shown("c", "escrow", id)).isEqualTo("sword");
     assertThat(stage.shown("e", "escrow", id)).isEqualTo("OWNED");

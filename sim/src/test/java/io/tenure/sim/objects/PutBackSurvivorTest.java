@@ -6,10 +6,10 @@ import static io.tenure.core.controller.RecoveryOption.UNCHANGED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tenure.client.Holding;
 import io.tenure.core.Node;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
-import io.tenure.client.Holding;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
 import io.tenure.core.wire.CopyRequest;

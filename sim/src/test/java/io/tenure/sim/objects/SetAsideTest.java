@@ -117,7 +117,7 @@ class SetAsideTest {
     stage.put("d", "escrow", PROTECTED, "new");
     stage.rebuild("a");
     keepAsAnOlderHeirDid(PROTECTED);
-    upgrade("a", "b", "c", "d");
+    stage.upgrade("a", "b", "c", "d");
 
     stage.rebuild("d");
     stage.awaitHandover("b");
@@ -170,20 +170,30 @@ class SetAsideTest {
 
   @Test
   void aProtectedRecordThatAnOlderHeirIgnoredGivesWayAfterTheUpgrade() {
-    giveWayOnceUpgraded("a", "b", "c");
+    returnOnceUpgraded("a", "b", "c");
+    stage.awaitHandover("b");
 
     assertThat(statesAside("b", ESCROW)).containsExactly("new");
     assertOneObject("escrow", PROTECTED);
   }
 
   @Test
-  void anOlderHeirMayNotRecallAStateThatWasSetAside() {
-    giveWayOnceUpgraded("a", "b");
-    new Forgetting(stage).stallSweeps();
-    stage.retire("a", "b", "c");
-    stage.run(30);
+  void nothingIsSetAsideWhileAnOlderClusterCouldInheritIt() {
+    returnOnceUpgraded("a", "b");
+    stage.run(60);
 
-    assertThatThrownBy(() -> rivals("escrow", PROTECTED)).hasMessageContaining("upgrade that");
+    assertThat(statesAside("b", ESCROW)).isEmpty();
+    assertThatThrownBy(() -> rivals("escrow", PROTECTED))
+        .hasMessageContaining("finish the upgrade");
+    assertThat(new Forgetting(stage).notesOn("c"))
+        .anyMatch(note -> note.contains("Until it is upgraded"));
+    assertThat(stage.get("a", "escrow", PROTECTED)).isEqualTo("old");
+
+    stage.upgrade("c");
+    stage.awaitHandover("b");
+
+    assertThat(statesAside("b", ESCROW)).containsExactly("new");
+    assertOneObject("escrow", PROTECTED);
   }
 
   @Test
@@ -208,7 +218,7 @@ class SetAsideTest {
     assertThat(statesAside("b", INVENTORY)).isEmpty();
   }
 
-  private void giveWayOnceUpgraded(String... upgraded) {
+  private void returnOnceUpgraded(String... upgraded) {
     stage =
         new Stage(
             new World(1),
@@ -237,10 +247,9 @@ class SetAsideTest {
     stage.run(30);
     stage.rebuild("a");
     keepAsAnOlderHeirDid(PROTECTED);
-    upgrade(upgraded);
+    stage.upgrade(upgraded);
 
     dark.heal();
-    stage.awaitHandover("b");
   }
 
   private void giveWay(int creations) {
@@ -287,18 +296,6 @@ class SetAsideTest {
             kept.toByteString(),
             ByteString.copyFromUtf8("old"));
     stage.await(new Forgetting(stage).primary("a", new ShardId(ESCROW, 0)).commit(record));
-  }
-
-  private void upgrade(String... clusters) {
-    for (String cluster : clusters) {
-      for (var host : stage.group.hosts(cluster)) {
-        host.kill();
-        host.install(Release.CURRENT);
-        host.start();
-        stage.run(5);
-      }
-    }
-    stage.run(20);
   }
 
   private void assertOneObject(String className, String id) {

@@ -12,6 +12,7 @@ import io.tenure.core.Node;
 import io.tenure.core.Settings;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.controller.RecoveryOption;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.Key;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
@@ -206,6 +207,19 @@ final class Stage {
     killClient(cluster);
     client(cluster);
     run(40);
+  }
+
+  /** Restarts their hosts in turn, on the current release. */
+  void upgrade(String... clusters) {
+    for (String cluster : clusters) {
+      for (var host : group.hosts(cluster)) {
+        host.kill();
+        host.install(Release.CURRENT);
+        host.start();
+        run(5);
+      }
+    }
+    run(20);
   }
 
   /** A call past the client library, which neither retries nor minds its lease. */
