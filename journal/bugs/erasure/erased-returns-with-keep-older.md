@@ -21,7 +21,8 @@ Reading for other places that keep an older state found a second one: `Salvage` 
 **Later, in 0.5.1.** Until its first claim, `object show` and a backup still had a state that a sender carried. Both now ask the same question.
 And if the keepers of the mark were put back too, nothing knew of the erasure. `--keep-older --archive` now tells the directory of all that the archive lists, before anything is served. The list had only hashes, by which no keeper can be found, so each of its files now holds its name.
 Erasing such objects again afterwards was not taken: they would be served meanwhile.
-The first version left out minted ids that were already deleted when they were erased, and a model tester had 5 of 5 served again. They count now, and so does `TENURE_ARCHIVE`. The price: an id that an operator erased before it was minted is dropped too, as the list cannot tell the two.
+The first version left out minted ids that were already deleted when they were erased, and a model tester had 5 of 5 served again. They count now, and so does `TENURE_ARCHIVE`.
+That dropped an object whose id an operator had erased *before* it was minted, as the list could not tell the two. Hosts now [know whether an id is spent](../recovery/set-aside-beside-old-hosts.md#that-of-a-deleted-minted-id-could-not-be-erased), and the list says so. While any host is older, the id still counts as deleted. `PutBackEraTest.aMintedObjectIsKept…` has both.
 
 **What is left.** A game's erasure is in no archive's list. If every keeper of its mark is put back, all that is left has the same bytes as in a run with no erasure, so no fix exists without a record outside the group. Nor does a list of 0.5.0 give names.
 

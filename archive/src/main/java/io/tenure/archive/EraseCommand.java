@@ -115,7 +115,7 @@ final class EraseCommand implements Callable<Integer> {
             : place.open();
     archive.requireGroup(group);
     this.group = archive.group();
-    int era = era(named);
+    BackupRoutes.Standing standing = standing(named);
     var list = new PurgeRoutes.ErasureList(archive.id(), place.named());
     Pending.begin(out::progress, () -> named.post("/v1/archive/erasures", list, Map.class));
     var erased = new ArrayList<PurgeRoutes.Erased>();
@@ -133,7 +133,10 @@ final class EraseCommand implements Callable<Integer> {
         }
         // An id with no object may have yet to be minted, and must then keep its history.
         boolean found = reach.generation() != Erasures.EVERY_GENERATION;
-        archive.noteErased(object.className(), object.id(), found ? reach : new Visit.Reach(0, 0));
+        archive.noteErased(
+            object.className(),
+            object.id(),
+            found ? reach : reachOfAbsent(named, object, standing));
         erased.add(new PurgeRoutes.Erased(object.className(), object.id(), reach.generation()));
       } catch (CommandFailure failure) {
         refused.add(object.className() + "/" + object.id());
@@ -150,7 +153,7 @@ final class EraseCommand implements Callable<Integer> {
       for (var each : ids.entrySet()) {
         new Upkeep(archive).scrub(each.getKey(), each.getValue());
       }
-      requireEra(named, era);
+      requireEra(named, standing.era());
     } catch (CommandFailure unfinished) {
       String left =
           refused.isEmpty()
@@ -201,7 +204,7 @@ final class EraseCommand implements Callable<Integer> {
 
   private void requireEra(HostClient named, int era) {
     patience.restart();
-    if (era(named) != era) {
+    if (standing(named).era() != era) {
       throw CommandFailure.refused("A restore or a loss may have brought objects back meanwhile");
     }
   }
@@ -215,9 +218,26 @@ final class EraseCommand implements Callable<Integer> {
     }
   }
 
-  private int era(HostClient named) {
-    return Pending.begin(out::progress, () -> named.get("/v1/restore", BackupRoutes.Standing.class))
-        .era();
+  private BackupRoutes.Standing standing(HostClient named) {
+    return Pending.begin(
+        out::progress, () -> named.get("/v1/restore", BackupRoutes.Standing.class));
+  }
+
+  /**
+   * For a minted id that had no object. Hosts mark it in the directory unless it may yet be minted.
+   * Older ones cannot tell, and then it is taken for deleted.
+   */
+  private Visit.Reach reachOfAbsent(
+      HostClient named, ObjectName object, BackupRoutes.Standing standing) {
+    var ids = new BackupRoutes.SavedIds(object.className(), List.of(object.id()), 0);
+    boolean mayBeMinted =
+        standing.runs(Release.V0_5_1)
+            && Pending.begin(
+                    out::progress,
+                    () -> named.post("/v1/restore/marks", ids, BackupRoutes.Marks.class))
+                .erasedMs()
+                .isEmpty();
+    return mayBeMinted ? Erasures.UNMINTED : Erasures.GONE;
   }
 
   /**

@@ -93,6 +93,43 @@ class PutBackEraTest {
     }
   }
 
+  @Test
+  void aMintedObjectIsKeptIfItsIdWasErasedBeforeItWasMintedButNotIfAfterItsDeletion()
+      throws IOException, InterruptedException {
+    Path topology =
+        Files.writeString(folder.resolve("lab.yaml"), TOPOLOGY.replace(", history: true", ""));
+    String archive = " --archive " + folder.resolve("archive");
+    try (Lab lab = Lab.temporary(topology, folder.resolve("lab"), _ -> {})) {
+      String host = " --host " + lab.host(HOST).http();
+      String deleted;
+      String later;
+      try (var game = Tenure.connect(lab.host(HOST).address())) {
+        deleted = mint(game);
+        long request = Long.parseLong(deleted.replaceAll(".*-", ""));
+        later = deleted.replaceAll("\\d+$", Long.toString(request + 1));
+        run(0, "history erase " + later + archive + host);
+        assertThat(mint(game)).isEqualTo(later);
+      }
+      copy(Path.of(lab.host(HOST).data()), folder.resolve("snapshot"));
+      run(0, "object delete " + deleted + host);
+      run(0, "history erase " + deleted + archive + host);
+      lab.kill(HOST);
+
+      startFromSnapshot(lab, "erased");
+      Await.until(() -> run(0, "cluster recover --put-back --above-era 0" + host));
+      Await.until(() -> run(0, "cluster recover --keep-older" + archive + host));
+
+      Await.until(() -> run(0, "object show " + later + host));
+      Await.until(() -> assertThat(run(1, "object show " + deleted + host)).contains("NOT_FOUND"));
+    }
+  }
+
+  private static String mint(Tenure game) {
+    try (Owned minted = game.mint("inventory", new byte[1])) {
+      return "inventory/" + minted.id();
+    }
+  }
+
   private static int highestIn(Path archive) throws IOException {
     return new HighestEra().highest(archive.toString(), Archive.open(archive.toString()).group());
   }

@@ -28,6 +28,12 @@ public final class Erasures implements Erased {
   /** How far the erasure of a minted id reaches if it found no object. */
   public static final long EVERY_GENERATION = Epochs.generationOf(Long.MAX_VALUE);
 
+  /** What is listed of such an id if it can never be minted again. It hides no change. */
+  public static final Visit.Reach GONE = new Visit.Reach(0, 1);
+
+  /** The same if it may yet be minted. No copy of an object can be from before that erasure. */
+  public static final Visit.Reach UNMINTED = new Visit.Reach(0, 0);
+
   /** For {@code tenure restore}. */
   public static final class Provider implements Reader {
     @Override
@@ -115,6 +121,9 @@ public final class Erasures implements Erased {
           throw new DamagedFile(item.name(), "it does not hold the name that it is of");
         }
         Erasure erasure = Erasure.of(at);
+        if (UNMINTED.equals(new Visit.Reach(erasure.generation(), erasure.mark()))) {
+          continue;
+        }
         // With generation zero it found a minted id gone, and an older copy may be from before
         // that.
         long generation = erasure.generation() == 0 ? EVERY_GENERATION : erasure.generation();

@@ -41,6 +41,7 @@ public final class Census {
   private Consumer<String> unsettled = id -> lookUp(id, this::handOut);
   private @Nullable Consumer<String> scattered;
   private boolean onlyErasures;
+  private boolean onlySetAside;
   private final Set<String> stranded = ConcurrentHashMap.newKeySet();
   private final Map<Pages.Source, String> unreachable = new ConcurrentHashMap<>();
   private final AtomicLong latestVersion = new AtomicLong();
@@ -83,6 +84,16 @@ public final class Census {
   static Set<String> unsettled(HostClient host, String className) {
     var census = new Census(host, className, false, _ -> {});
     Set<String> ids = ConcurrentHashMap.newKeySet();
+    census.unsettled = ids::add;
+    census.run(_ -> {});
+    return ids;
+  }
+
+  /** The minted ids that have a state set aside. The group may be closed. */
+  static Set<String> mintsSetAside(HostClient host, String className) {
+    var census = new Census(host, className, false, _ -> {}).forErasures();
+    Set<String> ids = ConcurrentHashMap.newKeySet();
+    census.onlySetAside = true;
     census.unsettled = ids::add;
     census.run(_ -> {});
     return ids;
@@ -252,8 +263,14 @@ public final class Census {
   private void read(
       Pages.Source source, long from, long to, String options, Consumer<ObjectInfo> each) {
     String path =
-        "/v1/catalog/%s/page?seat=%d&rereads&envelopes&erasures=%b&end=%d%s"
-            .formatted(HostClient.encode(className), source.seat(), onlyErasures, to, options);
+        "/v1/catalog/%s/page?seat=%d&rereads&envelopes&erasures=%b&aside=%b&end=%d%s"
+            .formatted(
+                HostClient.encode(className),
+                source.seat(),
+                onlyErasures,
+                onlySetAside,
+                to,
+                options);
     try {
       for (long hash = from; hash < to && !unreachable.containsKey(source); ) {
         String shard = path + "&hash=" + hash;

@@ -7,6 +7,7 @@ import io.tenure.core.port.Release;
 import io.tenure.core.record.Epochs;
 import io.tenure.host.api.BackupRoutes.Standing;
 import io.tenure.host.api.config.ClassRoutes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -196,6 +197,7 @@ final class RestorePlan {
       // No game has erased anything since the run that began to rewrite was judged.
       if (!name.resumes(unfinished)) {
         review.judgeMarked(lines, standing, classes.live(), harms);
+        judgeSetAside();
       }
     }
     if (unfinished == null) {
@@ -203,6 +205,29 @@ final class RestorePlan {
       new HeapCheck(named, folder, selection, homes, group, progress)
           .require(parts(), classes.live());
     }
+  }
+
+  /** A minted id starts afresh, without the pointers under which such states are kept. */
+  private void judgeSetAside() {
+    if (!Boolean.TRUE.equals(standing.maySetAside())) {
+      return;
+    }
+    var dropped = new ArrayList<String>();
+    try {
+      for (String className : classes.live().stream().filter(selection::touches).toList()) {
+        Census.mintsSetAside(named, className).stream()
+            .filter(id -> selection.has(className, id))
+            .forEach(id -> dropped.add(className + "/" + id));
+      }
+    } catch (CommandFailure unread) {
+      // A restore is also the way to replace records that cannot be read.
+      harms.add(
+          "Any state that a rebuild has set aside for a minted id is dropped, and they cannot be listed: "
+              + unread.getMessage());
+    }
+    harms.add(
+        "These objects would lose the states that a rebuild has set aside, which `tenure object rivals CLASS --state --json` exports",
+        dropped);
   }
 
   private void requireEras() {

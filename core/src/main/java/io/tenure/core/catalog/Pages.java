@@ -410,6 +410,11 @@ public final class Pages {
       Key key,
       PageRequest request,
       Permit permit) {
+    if (request.getSetAside()) {
+      return key.kind() == Key.Kind.HOME
+          && configView.minted(key.id()).isPresent()
+          && served.read(key.bytes(), Head.getDefaultInstance()).hasSetAside();
+    }
     if (request.getErasures() && configView.group().configuration().hasRestore()) {
       return listIfMarked(listed, served, key);
     }

@@ -161,8 +161,9 @@ record ObjectCalls(
     Activate call = request.getActivate().toBuilder().setCreate(true).setAcceptLoss(true).build();
     // A late copy would destroy the name's next object, so none is served on the off chance.
     long position = Math.max(request.getPosition(), Ids.positionOf(call.getSession()));
-    return claim(
-            served, request.toBuilder().setActivate(call).setPosition(position).build(), target)
+    Request dated = request.toBuilder().setActivate(call).setPosition(position).build();
+    return erasures
+        .claim(served, call.getId(), () -> claim(served, dated, target))
         .then(grant -> erasures.finish(served, call, grant.getEpoch()))
         .map(Response.newBuilder()::setErased);
   }

@@ -1,6 +1,7 @@
 package io.tenure.core.move;
 
 import io.tenure.core.directory.Directory;
+import io.tenure.core.ownership.Mints;
 import io.tenure.core.ownership.Owners;
 import io.tenure.core.record.Access;
 import io.tenure.core.record.ClusterRpc;
@@ -24,6 +25,7 @@ import io.tenure.core.wire.ListChain;
 import io.tenure.core.wire.Peek;
 import io.tenure.core.work.Memory;
 import io.tenure.core.work.Permit;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.ErrorCode;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -159,6 +161,17 @@ public final class Survey {
     return ask(table, id, Peek.newBuilder().setGlance(!certain).build(), seat -> seat != blocked);
   }
 
+  /** Whether the id is minted, and its first home says that no mint can make it from now on. */
+  public Async<Boolean> isSpent(int table, String id) {
+    int first = configView.minted(id).map(minted -> Ids.seatOf(minted.session())).orElse(0);
+    if (first == 0 || first > configView.seatCount()) {
+      return Async.of(false);
+    }
+    Peek peek = Peek.newBuilder().setSpent(true).build();
+    return rpc.askHolder(ClusterRpc.request(table, first, id).setPeek(peek))
+        .map(ClusterAnswer::getSpent);
+  }
+
   /** About what a survey costs. */
   int requests() {
     return configView.joined().size();
@@ -292,6 +305,7 @@ public final class Survey {
                             || (record.head().getKind() == Head.Kind.NONE
                                 && owners.mayHaveLost(record))))
             .setOwnerLabel(owner == null ? "" : owner.label())
+            .setSpent(peek.getSpent() && Mints.isSpent(configView, record))
             .setVersion(configView.version());
     if (peek.getState()) {
       records.countersign(record, ErrorCode.UNAVAILABLE);

@@ -2,6 +2,7 @@ package io.tenure.core.ownership;
 
 import com.google.protobuf.ByteString;
 import io.tenure.core.record.Access;
+import io.tenure.core.record.ConfigView;
 import io.tenure.core.record.DueTimes;
 import io.tenure.core.record.Heads;
 import io.tenure.core.record.SeatRecord;
@@ -11,8 +12,10 @@ import io.tenure.core.record.Wrapped;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.view.ClusterView;
 import io.tenure.core.wire.Head;
 import io.tenure.core.wire.ShardMark;
+import io.tenure.protocol.Ids;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
@@ -118,11 +121,26 @@ public record Mints(SeatRecords records, Grants grants) {
         .build();
   }
 
-  private static void requireNotForgotten(SeatRecord record, Mint call) {
-    ShardMark mark = record.served().mark(ServedShard.sessionMark(call.getSession()));
-    if (record.head().getKind() == Head.Kind.NONE
+  /** Whether no mint can make the id from now on. The record is that of its first home. */
+  public static boolean isSpent(ConfigView configView, SeatRecord record) {
+    Ids.Minted minted = configView.minted(record.id()).orElseThrow();
+    ClusterView view = configView.view();
+    return wasMinted(record.head())
+        || isForgotten(record, minted.session(), minted.request())
+        || configView.seat(record.seat()).getRemovedVersion() != 0
+        || (Ids.positionOf(minted.session()) <= view.position()
+            && view.sessions().live(minted.session()) == null);
+  }
+
+  private static boolean isForgotten(SeatRecord record, long session, long request) {
+    ShardMark mark = record.served().mark(ServedShard.sessionMark(session));
+    return record.head().getKind() == Head.Kind.NONE
         && mark.hasForgottenRequest()
-        && Long.compareUnsigned(call.getRequest(), mark.getForgottenRequest()) <= 0) {
+        && Long.compareUnsigned(request, mark.getForgottenRequest()) <= 0;
+  }
+
+  private static void requireNotForgotten(SeatRecord record, Mint call) {
+    if (isForgotten(record, call.getSession(), call.getRequest())) {
       throw new Refusal(
           ErrorCode.INVALID,
           "this session has already minted and deleted an object under this request number or a"

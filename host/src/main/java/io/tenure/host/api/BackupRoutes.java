@@ -150,6 +150,7 @@ public final class BackupRoutes implements RouteSet {
    * @param withLostMarks the classes whose erasures only the directory may know; null until every
    *     host runs 0.4.1
    * @param release one that every host runs at least; null until that is 0.5.1
+   * @param maySetAside whether a rebuild may have set states aside; null before 0.5.1
    */
   public record Standing(
       @Nullable String backup,
@@ -159,7 +160,8 @@ public final class BackupRoutes implements RouteSet {
       @Nullable Origin origin,
       @Nullable List<String> classes,
       @Nullable List<String> withLostMarks,
-      @Nullable String release) {
+      @Nullable String release,
+      @Nullable Boolean maySetAside) {
     /** For 0.5.0 and later ones. */
     public boolean runs(Release wanted) {
       return release != null
@@ -397,7 +399,8 @@ public final class BackupRoutes implements RouteSet {
         Origin.of(held, group),
         held.getClassesList().stream().map(each -> each.getName()).toList(),
         group.runs(Release.V0_4_1) ? restores.classesWithLostMarks() : null,
-        group.runs(Release.V0_5_1) ? Release.V0_5_1.toString() : null);
+        group.runs(Release.V0_5_1) ? Release.V0_5_1.toString() : null,
+        held.getRebuildsCount() > 0 && group.runs(Release.V0_5_1));
   }
 
   private static @Nullable Integer era(@Nullable String text) {

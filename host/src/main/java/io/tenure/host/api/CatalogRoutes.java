@@ -215,6 +215,7 @@ public final class CatalogRoutes implements RouteSet {
             .setEndHash(number(call, "end"))
             .setCursor(number(call, "cursor"))
             .setStates(call.flag("states"))
+            .setSetAside(call.flag("aside"))
             .setErasures(call.flag("erasures"));
     int seat = Math.clamp(number(call, "seat"), 0, Integer.MAX_VALUE);
     return node.objects()

@@ -19,6 +19,7 @@ import io.tenure.protocol.wire.Request;
 import io.tenure.protocol.wire.Response;
 import io.tenure.protocol.wire.SessionRef;
 import io.tenure.sim.group.Keeper;
+import io.tenure.sim.group.SimClient;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
@@ -261,6 +262,29 @@ final class EraseCallTest {
     assertThat(stage.raw("b", erasure("b", RACK, next)).getFailure().getCode())
         .isEqualTo(ErrorCode.NOT_FOUND);
     assertThat(stage.records("a")).noneMatch(key -> key.id().equals(next));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void aMintedIdWithNoObjectIsMarkedOnlyIfItCanNeverBeMinted(int secondsSinceTheDeletion) {
+    String deleted = mint();
+    stage.await(stage.client("a").delete(stage.hold("a", RACK, deleted)));
+    long session = stage.await(stage.client("a").session());
+    SimClient leaver = stage.group.client("a");
+    String ofAnEndedSession =
+        deleted.replace("-" + session + "-", "-" + stage.await(leaver.session()) + "-");
+    leaver.close();
+    stage.run(1 + secondsSinceTheDeletion);
+    String ofALaterSession = deleted.replace("-" + session + "-", "-" + (session + 9999) + "-");
+    var ids = List.of(deleted, ofAnEndedSession, deleted + "999", ofALaterSession);
+
+    assertThat(ids)
+        .map(id -> stage.raw("b", erasure("b", RACK, id)).getFailure().getCode())
+        .containsOnly(ErrorCode.NOT_FOUND);
+
+    var restores = stage.group.node("c").objects().backupService().restores();
+    assertThat(stage.await(restores.lostMarks(RACK, ids, 0)))
+        .containsOnlyKeys(deleted, ofAnEndedSession);
   }
 
   @Test

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
+import io.tenure.core.catalog.ObjectInfo;
+import io.tenure.core.catalog.Pages;
 import io.tenure.core.config.change.ClassSpec;
 import io.tenure.core.config.change.ConfigChange;
 import io.tenure.core.config.change.Seats;
@@ -18,6 +20,7 @@ import io.tenure.core.shard.Change;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.core.wire.Head;
+import io.tenure.core.wire.PageRequest;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -32,7 +35,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Cluster a wrongly keeps an old copy while the object is stranded in d. That takes an older
@@ -197,9 +199,6 @@ class SetAsideTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "deleted-mint-stays-aside: an erasure that finds no object leaves no mark",
-      withExceptions = AssertionError.class)
   void aStateThatWasSetAsideGoesOnceItsForgottenMintIsErased() {
     String id = mintInTheFirstShard();
     keepWrongly(id, 0).run();
@@ -216,6 +215,29 @@ class SetAsideTest {
     stage.run(70);
 
     assertThat(statesAside("b", INVENTORY)).isEmpty();
+  }
+
+  @Test
+  void aMintedIdsStateThatWasSetAsideIsListedForARestoreButANamesIsNot() {
+    giveWay(0);
+    assertThat(listedAside()).isEmpty();
+
+    stage = Stage.of("a", "b", "c", "d");
+    mintInTheFirstShard();
+    String id = mintInTheFirstShard();
+    keepWrongly(id, 0).run();
+    assertThat(listedAside()).containsExactly(id);
+  }
+
+  private List<String> listedAside() {
+    Pages pages = stage.group.node("c").objects().pages();
+    var all =
+        PageRequest.newBuilder().setEndHash(Pages.HASH_END).setErasures(true).setSetAside(true);
+    return pages.sourcesOfErasures("inventory").objects().stream()
+        .map(source -> stage.await(pages.read("inventory", source.seat(), false, all.build())))
+        .flatMap(page -> page.objects().stream())
+        .map(ObjectInfo::id)
+        .toList();
   }
 
   private void returnOnceUpgraded(String... upgraded) {
