@@ -50,9 +50,9 @@ final class Trials {
   }
 
   /** Of one phase. Calls are for each nanosecond, and the answers' time is their mean. */
-  private record Rates(double calls, double busyShare, long answerNanos) {
+  private record Rates(double calls, double busyShare, boolean shortOfCores, long answerNanos) {
     boolean isStrained() {
-      return busyShare >= FULL && answerNanos >= QUEUED_NANOS;
+      return (busyShare >= FULL || shortOfCores) && answerNanos >= QUEUED_NANOS;
     }
 
     double callsInATrial() {
@@ -63,7 +63,7 @@ final class Trials {
   private final LongSupplier wallMillis;
   private final LongSupplier busyNanos;
   private Phase phase = Phase.USUAL;
-  private Rates usual = new Rates(0, 0, 0);
+  private Rates usual = new Rates(0, 0, false, 0);
   private long beganNanos;
   private long endsNanos;
   private long busyBeforeNanos;
@@ -91,10 +91,14 @@ final class Trials {
     answersNanos += tookNanos;
   }
 
-  /** The thread begins a task. Returns whether it should rest for now. */
-  boolean wantsRest(long nowNanos) {
+  /**
+   * The thread begins a task. Returns whether it should rest for now.
+   *
+   * @param shortOfCores whether it rests anyway for that reason, which makes it seem less full
+   */
+  boolean wantsRest(long nowNanos, boolean shortOfCores) {
     if (nowNanos - endsNanos > 0) {
-      phase = after(endPhase(nowNanos));
+      phase = after(endPhase(nowNanos, shortOfCores));
       endsNanos = nowNanos + lengthNanos();
     }
     return rests() == (phase == Phase.USUAL);
@@ -104,12 +108,15 @@ final class Trials {
     return score >= SCORE_TO_REST;
   }
 
-  private Rates endPhase(long nowNanos) {
+  private Rates endPhase(long nowNanos, boolean shortOfCores) {
     double length = (double) (nowNanos - beganNanos);
     long busy = busyNanos.getAsLong();
     var rates =
         new Rates(
-            calls / length, (busy - busyBeforeNanos) / length, answersNanos / Math.max(1, answers));
+            calls / length,
+            (busy - busyBeforeNanos) / length,
+            shortOfCores,
+            answersNanos / Math.max(1, answers));
     answers = 0;
     answersNanos = 0;
     beganNanos = nowNanos;

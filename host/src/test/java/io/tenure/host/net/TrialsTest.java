@@ -46,6 +46,13 @@ class TrialsTest {
   }
 
   @Test
+  void aLoopThatIsShortOfCoresNeedsRoomHoweverFullButSparesCallersWhoWait() {
+    loop.shortOfCores = true;
+    assertThat(loop.run(new Load(12, 0.5, 5, 0.2), 10 * CYCLE)).isLessThan(0.03);
+    assertThat(loop.run(new Load(10, 0.5, 10, 0.3), 30 * CYCLE)).isGreaterThan(0.85);
+  }
+
+  @Test
   void aBusyLoopWhoseBackupsAnswerQuicklyNeverEvenTries() {
     loop.answerMillis = 2;
     assertThat(loop.run(Load.PLAYERS, 10 * CYCLE)).isZero();
@@ -97,6 +104,7 @@ class TrialsTest {
   private static final class FakeLoop {
     final List<Long> restedAtMillis = new ArrayList<>();
     long answerMillis = 5;
+    boolean shortOfCores;
     private final Random random = new Random(1);
     private final Trials trials;
     private long wallMillis;
@@ -114,7 +122,7 @@ class TrialsTest {
       for (int left = millis; left > 0; left--) {
         wallMillis++;
         nowNanos += MILLIS;
-        boolean rests = trials.wantsRest(nowNanos);
+        boolean rests = trials.wantsRest(nowNanos, shortOfCores);
         if (rests) {
           restedAtMillis.add(wallMillis);
         }
