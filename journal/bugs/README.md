@@ -170,6 +170,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A host in a container, killed during its first start, never started again](commands/launcher-lock-own-pid.md)
 - [Two containers that share a cache folder break each other's lock](commands/launcher-two-containers.md)
 - [A listing with TLS failed on one starved handshake](commands/listing-churns-handshakes.md)
+- [`tenure load` sent a retired cluster's players past its heir](commands/load-passes-the-heir.md)
 - [In a lab with TLS, `tenure load` played as an operator](commands/load-plays-as-operator.md)
 - [After the clock was set back, a host's start waited for it to catch up](commands/lock-from-the-future.md)
 - [With no locale, `object show` denied an object that exists](commands/show-in-c-locale.md)
@@ -622,7 +623,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A ruined pin closed its shard until it was given up](recovery/ruined-pin-needs-give-up.md)
 - [Two unconfirmed candidates gave way to each other](recovery/seats-point-at-each-other.md)
 - [Records that were sent to an heir were written off with it](recovery/sent-to-an-abandoned-heir.md)
-- [Two gaps in the states that are set aside](recovery/set-aside-beside-old-hosts.md)
+- [Three gaps in the states that are set aside](recovery/set-aside-beside-old-hosts.md)
 - [A rebuilt cluster took a silent seat for empty, and objects got two owners](recovery/silent-seat-is-taken-for-empty.md)
 - [A look said `NOT_FOUND` of an object that moved meanwhile](recovery/stale-blank-is-not-found.md)
 - [The list of stranded names was empty, and exited 0, once a lone cluster had been rebuilt](recovery/stranded-list-empty-after-rebuild.md)

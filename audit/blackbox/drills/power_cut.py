@@ -33,7 +33,7 @@ class PowerCut(Stage):
     topology = group.plain({HOME: 8, WITNESS: 3}) | {"quota": "256MiB"}
     topology["clusters"][HOME]["racks"] = 4
     # By default a cluster that has rebooted waits for an operator.
-    topology["settings"] = {"cold-start": "witnesses"}
+    topology.update(settings={"cold-start": "witnesses"})
     promises: ClassVar = {
         "A power cut loses no acknowledged save": [
             "CUT_IS_UNDER_LOAD",
