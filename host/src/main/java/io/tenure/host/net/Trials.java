@@ -23,8 +23,8 @@ final class Trials {
 
   private static final long COUNTED_NANOS = MILLISECONDS.toNanos(80);
 
-  /** The share of its time for which a strained loop runs, or waits for a core. */
-  private static final double FULL = 0.7;
+  /** The least share of its time for which a strained loop runs, or waits for a core. */
+  private static final double BUSY = 0.5;
 
   /**
    * Small turns make any loop busy, so work must be queueing too: its backups take so long to
@@ -35,13 +35,16 @@ final class Trials {
   /** The share of their calls that callers may lose by the rests. */
   private static final double MOST_LOSS = 0.05;
 
+  /** A greater loss is seldom noise. */
+  private static final double CLEAR_LOSS = 0.25;
+
   /** Fewer in a trial prove little, and would share few packets. */
   private static final int LEAST_CALLS = 100;
 
-  /** Each trial moves the score by one. So one that met a pause changes nothing. */
+  /** Trials move a score, so that one which met a pause or a burst changes nothing. */
   private static final int SCORE_TO_REST = 2;
 
-  private static final int MOST_SCORE = 3;
+  private static final int MOST_SCORE = 5;
 
   private enum Phase {
     USUAL,
@@ -50,9 +53,9 @@ final class Trials {
   }
 
   /** Of one phase. Calls are for each nanosecond, and the answers' time is their mean. */
-  private record Rates(double calls, double busyShare, boolean shortOfCores, long answerNanos) {
+  private record Rates(double calls, double busyShare, long answerNanos) {
     boolean isStrained() {
-      return (busyShare >= FULL || shortOfCores) && answerNanos >= QUEUED_NANOS;
+      return busyShare >= BUSY && answerNanos >= QUEUED_NANOS;
     }
 
     double callsInATrial() {
@@ -63,7 +66,7 @@ final class Trials {
   private final LongSupplier wallMillis;
   private final LongSupplier busyNanos;
   private Phase phase = Phase.USUAL;
-  private Rates usual = new Rates(0, 0, false, 0);
+  private Rates usual = new Rates(0, 0, 0);
   private long beganNanos;
   private long endsNanos;
   private long busyBeforeNanos;
@@ -91,14 +94,10 @@ final class Trials {
     answersNanos += tookNanos;
   }
 
-  /**
-   * The thread begins a task. Returns whether it should rest for now.
-   *
-   * @param shortOfCores whether it rests anyway for that reason, which makes it seem less full
-   */
-  boolean wantsRest(long nowNanos, boolean shortOfCores) {
+  /** The thread begins a task. Returns whether it should rest for now. */
+  boolean wantsRest(long nowNanos) {
     if (nowNanos - endsNanos > 0) {
-      phase = after(endPhase(nowNanos, shortOfCores));
+      phase = after(endPhase(nowNanos));
       endsNanos = nowNanos + lengthNanos();
     }
     return rests() == (phase == Phase.USUAL);
@@ -108,15 +107,12 @@ final class Trials {
     return score >= SCORE_TO_REST;
   }
 
-  private Rates endPhase(long nowNanos, boolean shortOfCores) {
+  private Rates endPhase(long nowNanos) {
     double length = (double) (nowNanos - beganNanos);
     long busy = busyNanos.getAsLong();
     var rates =
         new Rates(
-            calls / length,
-            (busy - busyBeforeNanos) / length,
-            shortOfCores,
-            answersNanos / Math.max(1, answers));
+            calls / length, (busy - busyBeforeNanos) / length, answersNanos / Math.max(1, answers));
     answers = 0;
     answersNanos = 0;
     beganNanos = nowNanos;
@@ -137,16 +133,19 @@ final class Trials {
       }
       case SETTLING -> Phase.COUNTED;
       case COUNTED -> {
-        boolean pays = rests() ? restsPay(usual, ended) : restsPay(ended, usual);
-        score = Math.clamp(score + (pays ? 1 : -1), 0, MOST_SCORE);
+        int points = rests() ? pointsForRests(usual, ended) : pointsForRests(ended, usual);
+        score = Math.clamp(score + points, 0, MOST_SCORE);
         yield Phase.USUAL;
       }
     };
   }
 
-  private boolean restsPay(Rates with, Rates without) {
+  private int pointsForRests(Rates with, Rates without) {
+    if (!without.isStrained() || with.calls() < (1 - CLEAR_LOSS) * without.calls()) {
+      return -2;
+    }
     double noise = 1 / Math.sqrt(usual.callsInATrial());
-    return without.isStrained() && with.calls() >= (1 - MOST_LOSS - noise) * without.calls();
+    return with.calls() >= (1 - MOST_LOSS - noise) * without.calls() ? 1 : -1;
   }
 
   private long lengthNanos() {

@@ -20,7 +20,7 @@ class TrialsTest {
   private final FakeLoop loop = new FakeLoop(0);
 
   @Test
-  void aNearlyFullLoopRestsForPlayersButForItsTrials() {
+  void aStrainedLoopRestsForPlayersExceptInItsTrials() {
     loop.run(Load.PLAYERS, 3 * CYCLE);
     assertThat(loop.run(Load.PLAYERS, 100 * CYCLE)).isBetween(0.95, 0.98);
   }
@@ -42,14 +42,7 @@ class TrialsTest {
 
   @Test
   void aLoopWithRoomNeverEvenTries() {
-    assertThat(loop.run(new Load(10, 0.6, 10, 0.3), 10 * CYCLE)).isZero();
-  }
-
-  @Test
-  void aLoopThatIsShortOfCoresNeedsRoomHoweverFullButSparesCallersWhoWait() {
-    loop.shortOfCores = true;
-    assertThat(loop.run(new Load(12, 0.5, 5, 0.2), 10 * CYCLE)).isLessThan(0.03);
-    assertThat(loop.run(new Load(10, 0.5, 10, 0.3), 30 * CYCLE)).isGreaterThan(0.85);
+    assertThat(loop.run(new Load(10, 0.4, 10, 0.2), 10 * CYCLE)).isZero();
   }
 
   @Test
@@ -74,7 +67,7 @@ class TrialsTest {
   @Test
   void theRestsEndWithinTwoTrialsOnceTheLoadHasFallen() {
     loop.run(Load.PLAYERS, 10 * CYCLE);
-    var lighter = new Load(3, 0.5, 3, 0.2);
+    var lighter = new Load(3, 0.4, 3, 0.2);
     loop.run(lighter, 2 * CYCLE);
     assertThat(loop.run(lighter, 10 * CYCLE)).isZero();
   }
@@ -94,6 +87,15 @@ class TrialsTest {
   }
 
   @Test
+  void threeTrialsInARowThatMeetSmallBurstsChangeNothing() {
+    loop.run(Load.PLAYERS, 10 * CYCLE);
+    for (int trial = 0; trial < 3; trial++) {
+      loop.run(new Load(12, 0.9, 10, 0.45), 200);
+      assertThat(loop.run(Load.PLAYERS, CYCLE - 200)).isEqualTo(1);
+    }
+  }
+
+  @Test
   void hostsThatStartedAtDifferentTimesTryTogether() {
     var later = new FakeLoop(1_234);
     loop.run(Load.WAITING_CALLERS, 4 * CYCLE);
@@ -104,7 +106,6 @@ class TrialsTest {
   private static final class FakeLoop {
     final List<Long> restedAtMillis = new ArrayList<>();
     long answerMillis = 5;
-    boolean shortOfCores;
     private final Random random = new Random(1);
     private final Trials trials;
     private long wallMillis;
@@ -122,7 +123,7 @@ class TrialsTest {
       for (int left = millis; left > 0; left--) {
         wallMillis++;
         nowNanos += MILLIS;
-        boolean rests = trials.wantsRest(nowNanos, shortOfCores);
+        boolean rests = trials.wantsRest(nowNanos);
         if (rests) {
           restedAtMillis.add(wallMillis);
         }
