@@ -1,6 +1,6 @@
 # A mark shares its log's flush, and stays in its own file
 
-**This was undone in 0.4.1,** since Linux does not promise what "Why it is safe" assumes: see [the bug](bugs/storage/shared-flush-unpromised.md). The rounds remain.
+**This was undone in 0.4.1,** since Linux does not promise what "Why it is safe" assumes: see [the bug](bugs/storage/shared-flush-unpromised.md). The rounds remain, but a heavy log's marks now [have no copy](writing-less.md).
 
 **Problem.** No write is answered before a [commit mark](../core/src/main/java/io/tenure/core/store/package-info.java) has synced too. Each file had its own thread and `fdatasync`, so a small write cost two flushes and four wake-ups on a backup, and more on a primary.
 At a light load marks were 23% of all CPU, and an activation made 18 flushes.

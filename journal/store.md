@@ -63,7 +63,7 @@ Each figure is 400 writes a writer, each followed by `fdatasync`, on ext4: p50 /
 | Append, with 256 KiB of zeros ahead | 176 / 374 / 60 | 533 / 1,352 / 85 | 952 / 3,545 / 243 |
 
 So emptied segments are overwritten, and a small batch in a new file writes zeros ahead of itself.
-Preallocating gains little, and would make each of a lab's hundreds of idle hosts hold megabytes.
+A heavy log [no longer does](writing-less.md). Preallocating gains little, and would make each of a lab's hundreds of idle hosts hold megabytes.
 
 ## How much garbage
 
@@ -76,8 +76,8 @@ standard skew gave:
 | Bytes that sweeps write for each of the clients' | 0.55 | **0.23** | 0.18 |
 | Largest log, over the data | 2.4 | **3.1** | 3.9 |
 
-Choosing segments by age as well as by fullness gained nothing there, since moved records share segments
-with fresh ones. So the allowance is twice the data, within a sixteenth of the free space. Real hosts then
+Choosing segments by age as well as by fullness gained nothing there, since moved records shared segments
+with fresh ones. They now [have their own](writing-less.md#cold-segments). So the allowance is twice the data, within a sixteenth of the free space. Real hosts then
 wrote 0.29 bytes for each.
 
 A pass also used to match the clients byte for byte, which would only have made the same burst rarer. On a
