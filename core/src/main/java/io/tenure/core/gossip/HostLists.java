@@ -4,6 +4,7 @@ import io.tenure.core.config.change.Fingerprints;
 import io.tenure.core.controller.Roster;
 import io.tenure.core.wire.HostList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,9 @@ final class HostLists {
   HostList own() {
     if (own == null) {
       var list = HostList.newBuilder();
-      roster.hosts().forEach(host -> list.addAddresses(host.up() ? address(host) : ""));
+      roster.hosts().stream()
+          .sorted(Comparator.comparing(Roster.Host::rack))
+          .forEach(host -> list.addAddresses(host.up() ? address(host) : ""));
       own = list.build();
       ownHash = Fingerprints.of(own);
     }
@@ -39,19 +42,22 @@ final class HostLists {
 
   /**
    * One host's contacts in another cluster. Consecutive places get consecutive hosts, which spreads
-   * the load evenly; the fallbacks lie far from the first choice, so likely in other racks; and a
-   * host that is down keeps its place, so that only its own callers move.
+   * the load evenly; the fallbacks lie far from the first choice, and so in other racks, as the
+   * list goes rack by rack; and a host that is down keeps its place, so that only its own callers
+   * move, each to its first fallback.
    */
   static List<String> deal(HostList hosts, long place) {
     int count = hosts.getAddressesCount();
     var contacts = new ArrayList<String>();
-    for (int choice = 0; choice < CONTACTS; choice++) {
-      for (int skipped = 0; skipped < count; skipped++) {
+    for (int skipped = 0; skipped < count; skipped++) {
+      for (int choice = 0; choice < CONTACTS; choice++) {
         int at = Math.floorMod(place + (long) choice * count / CONTACTS + skipped, count);
         String address = hosts.getAddresses(at);
         if (!address.isEmpty() && !contacts.contains(address)) {
           contacts.add(address);
-          break;
+        }
+        if (contacts.size() == CONTACTS) {
+          return contacts;
         }
       }
     }

@@ -78,15 +78,23 @@ final class ContactWatch {
     return answers.isDone() && !answers.now();
   }
 
+  /** A shortcut's requests would be repeated at the usual contact, which may share its rack. */
   private Async<Boolean> probe(Seat seat, Address contact, long patienceNanos) {
+    Address usual = configView.reach().contact(seat);
+    Async<?> beside =
+        usual == null || usual.equals(contact) ? Async.DONE : ask(seat, usual, patienceNanos);
     Async<Boolean> answers =
-        messenger
-            .call(contact, ContactProbe.getDefaultInstance(), Empty.class, patienceNanos)
-            .handle(
-                _ -> Async.of(true),
-                _ -> configView.control().contacted(seat, contact, false).map(_ -> false));
+        ask(seat, contact, patienceNanos).then(answered -> beside.map(_ -> answered));
     answers.always(() -> scheduler.after(2 * patienceNanos, () -> probes.remove(contact)));
     return answers;
+  }
+
+  private Async<Boolean> ask(Seat seat, Address contact, long patienceNanos) {
+    return messenger
+        .call(contact, ContactProbe.getDefaultInstance(), Empty.class, patienceNanos)
+        .handle(
+            _ -> Async.of(true),
+            _ -> configView.control().contacted(seat, contact, false).map(_ -> false));
   }
 
   private void avoid(Peer contact) {

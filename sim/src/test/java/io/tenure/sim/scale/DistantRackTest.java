@@ -1,0 +1,90 @@
+package io.tenure.sim.scale;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.client.Claim;
+import io.tenure.client.Holding;
+import io.tenure.core.Settings;
+import io.tenure.core.rpc.Async;
+import io.tenure.sim.group.SimClient;
+import io.tenure.sim.group.SimGroup;
+import io.tenure.sim.world.Machine;
+import io.tenure.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A rack of cluster a falls silent, while b keeps standby copies there and takes its players. */
+class DistantRackTest {
+  private final World world = new World(Long.getLong("seed", 1));
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private final List<Async<?>> calls = new ArrayList<>();
+  private final SimClient abroad;
+  private long longestNanos;
+
+  DistantRackTest() {
+    group.addCluster("a", 12, 4);
+    group.addCluster("b", 9, 3);
+    world.network().roundTrip("a", "b", ofMillis(40));
+    group.init(32);
+    group.found(List.of("a", "b"), List.of(SimGroup.INVENTORY, SimGroup.ESCROW));
+    group.awaitServing();
+    abroad = group.client("b");
+    world.runFor(ofSeconds(10));
+  }
+
+  @AfterEach
+  void noCallWaitedLong() {
+    calls.forEach(world::await);
+    assertThat(Duration.ofNanos(longestNanos)).isLessThan(ofMillis(700));
+    group.check();
+  }
+
+  @Test
+  void aRoamerDoesNotMeetTwoSilentContactsInARow() {
+    SimClient home = group.client("a");
+    List<String> players = IntStream.range(0, 100).mapToObj(each -> "p" + each).toList();
+    world.await(
+        Async.each(
+            players,
+            id -> home.activate("inventory", id, Claim.FAIL.orCreate()).then(home::release)));
+
+    silenceARack();
+    for (String id : players) {
+      time(abroad.activate("inventory", id, Claim.FAIL));
+      time(home.mint("inventory"));
+      world.runFor(ofMillis(10));
+    }
+  }
+
+  /** A busy host sends them straight to the standby's primary. */
+  @Test
+  void aBusyHostsCopiesDoNotGoFromASilentStandbyToASilentContact() {
+    List<Holding> held =
+        world.await(
+            Async.all(IntStream.range(0, 600).mapToObj(_ -> abroad.mint("escrow")).toList()));
+    for (int round = 0; round < 4; round++) {
+      world.await(Async.each(held, each -> abroad.write(each, "before")));
+    }
+
+    silenceARack();
+    held.forEach(each -> time(abroad.write(each, "after")));
+  }
+
+  private void silenceARack() {
+    group.hosts("a").stream()
+        .filter(host -> group.tags(host).containsValue("r2"))
+        .forEach(Machine::powerOff);
+  }
+
+  private void time(Async<?> call) {
+    long began = world.nowNanos();
+    call.always(() -> longestNanos = Math.max(longestNanos, world.nowNanos() - began));
+    calls.add(call);
+  }
+}
