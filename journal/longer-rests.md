@@ -1,5 +1,7 @@
 # Longer rests, and one round of sends in a turn
 
+The rule below is now [bounded by the load](resting-to-make-room.md#slow-answers-earn-less).
+
 ## The problem
 
 [On five crowded machines](seventy-crowded-hosts.md), cells and [spaced turns](spaced-turns.md) cut packets by a quarter where 60% was expected, and the machines were about 80% busy at any load.

@@ -1,5 +1,7 @@
 # Spaced turns, while a host waits for a core
 
+A loop with cores to spare now also [rests to make room](resting-to-make-room.md).
+
 ## The problem
 
 A cluster of 450 hosts on virtual machines spent 10.2 ms of CPU on an activation, and most of it on wake-ups, packets and flushes that each served one change.
