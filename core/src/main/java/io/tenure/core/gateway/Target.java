@@ -30,6 +30,9 @@ record Target(String className, String id, long session) {
     if (Requests.needsLevelOf05(request) && !configView.groupRuns(Release.V0_5)) {
       throw Refusals.unavailable(Requests.NOT_YET_0_5);
     }
+    if (request.getActivate().getSeenEpoch() != 0 && !configView.groupRuns(Release.V0_5_1)) {
+      throw Refusals.unavailable("an erasure with a tag needs release 0.5.1 on every host");
+    }
     return switch (request.getCallCase()) {
       case ACTIVATE -> {
         Activate call = request.getActivate();

@@ -236,6 +236,7 @@ public final class Departures {
     if (fetch.getMayRepeatErasure()) {
       Grants.spareLaterObject(head);
     }
+    Grants.spareUnseenObject(head, fetch.getClaim(), false);
     Supplier<Async<ClusterAnswer>> go =
         () -> {
           waiters.requireTurn(record.served(), record.seat(), fetch.getClaim());

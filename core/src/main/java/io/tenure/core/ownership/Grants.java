@@ -98,6 +98,24 @@ public record Grants(
     }
   }
 
+  /**
+   * Refuses an erasure that says which object it means, if the head may be of a later one. A
+   * generation rises with each creation, and with each move.
+   *
+   * @param arriving the head is that of a move which has yet to end
+   */
+  public static void spareUnseenObject(Head head, Activate claim, boolean arriving) {
+    if (claim.getErase()
+        && claim.getSeenEpoch() != 0
+        && Stamps.mayFollowErasure(head)
+        && head.getGeneration() != Epochs.generationOf(claim.getSeenEpoch()) + (arriving ? 1 : 0)) {
+      throw new Refusal(
+          ErrorCode.STALE_EPOCH,
+          "the name has been erased or lost before, and may have another object than the tag's; look"
+              + " again, and if that one is meant, erase it with the new tag");
+    }
+  }
+
   /** Refuses a claim that is over, or whose class has closed meanwhile. */
   public void requireGrantable(ServedShard served, Activate claim) {
     if (!claim.getErase()) {
@@ -112,6 +130,7 @@ public record Grants(
     if (mayRepeatErasure(record.served(), claim)) {
       spareLaterObject(replaced);
     }
+    spareUnseenObject(replaced, claim, replaced.getGeneration() > record.head().getGeneration());
   }
 
   /** The record is about to forget its last activation, of which a copy may still be on its way. */

@@ -6,13 +6,16 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tenure.core.gateway.Gateway;
 import io.tenure.core.rpc.Done;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.host.http.Bulky;
 import io.tenure.host.http.Call;
 import io.tenure.host.http.Role;
 import io.tenure.host.http.Router;
 import io.tenure.host.http.Shown;
 import io.tenure.host.json.Count;
+import io.tenure.protocol.Tag;
 import io.tenure.protocol.wire.Activate;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Grant;
 import io.tenure.protocol.wire.Hold;
 import io.tenure.protocol.wire.IfOwned;
@@ -89,7 +92,8 @@ public final class ObjectRoutes {
       boolean discard,
       boolean erase) {}
 
-  record Erasure(String session, @Count String request, @Nullable String position) {}
+  record Erasure(
+      String session, @Count String request, @Nullable String position, @Nullable String tag) {}
 
   record Tombstone(String epoch, long erasedAt) {}
 
@@ -316,7 +320,14 @@ public final class ObjectRoutes {
                 .setSession(unsigned("session", body.session()))
                 .setRequest(unsigned("request", body.request()))
                 .setIfOwned(IfOwned.TAKE)
+                .setSeenEpoch(body.tag() == null ? 0 : epochIn(body.tag()))
                 .setErase(true));
+  }
+
+  private static long epochIn(String tag) {
+    return Tag.parse(tag)
+        .orElseThrow(() -> new Refusal(ErrorCode.INVALID, "tag must be as a look gave it"))
+        .epoch();
   }
 
   static Hold.Builder hold(Call call, Proof proof) {

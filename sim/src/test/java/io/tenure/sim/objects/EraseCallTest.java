@@ -11,6 +11,7 @@ import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.wire.ClusterRequest;
 import io.tenure.protocol.Requests;
+import io.tenure.protocol.Tag;
 import io.tenure.protocol.wire.Activate;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Hold;
@@ -135,6 +136,38 @@ final class EraseCallTest {
     assertThat(stage.raw("a", conditional).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
 
     assertThat(stage.shown("c", RACK, "ann")).isEqualTo("another");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, a", "a, b", "b, a", "b, b"})
+  void anErasureWithATagSparesTheNextObjectThoughItIsRepeatedAsANewRequest(
+      String erasing, String nextHome) {
+    stage.put("a", RACK, "ann", "me");
+    long seen = epochShownOfAnn();
+    assertThat(eraseAnn(erasing, seen).hasErased()).isTrue();
+    assertThat(eraseAnn(erasing, seen).hasErased()).as("with no next object").isTrue();
+    Holding next = stage.hold(nextHome, RACK, "ann");
+
+    assertThat(eraseAnn(erasing, seen).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+
+    stage.await(stage.client(nextHome).write(next, "another"));
+    stage.await(stage.client(nextHome).release(next));
+    long seenAgain = epochShownOfAnn();
+    stage.put(nextHome, RACK, "ann", "saved after the look");
+    assertThat(eraseAnn(erasing, seenAgain).hasErased()).isTrue();
+    assertThat(stage.shown("c", RACK, "ann")).isEqualTo("NOT_FOUND");
+  }
+
+  private long epochShownOfAnn() {
+    return Tag.parse(stage.await(stage.client("c").look(RACK, "ann")).getTag())
+        .orElseThrow()
+        .epoch();
+  }
+
+  private Response eraseAnn(String cluster, long seenEpoch) {
+    Request.Builder call = erasure(cluster, RACK, "ann");
+    call.getActivateBuilder().setSeenEpoch(seenEpoch);
+    return stage.raw(cluster, call);
   }
 
   @Test
