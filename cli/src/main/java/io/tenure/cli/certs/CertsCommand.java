@@ -206,10 +206,22 @@ public final class CertsCommand implements Subcommand {
               paramLabel = "CLASS",
               description = "Only in these classes. Default: all.")
           @Nullable List<String> classes,
+      @Option(
+              names = "--sessions",
+              paramLabel = "N",
+              description = "The most sessions that its name may have in a cluster.")
+          @Nullable Integer sessions,
       @Mixin Output output) {
+    if (sessions != null && (sessions < 1 || sessions > 999_999_999)) {
+      throw CommandFailure.badInput("--sessions takes a number from 1, of at most nine digits");
+    }
     Rights rights;
     try {
-      rights = new Rights(Set.copyOf(uses), classes == null ? Set.of() : Set.copyOf(classes));
+      rights =
+          new Rights(
+              Set.copyOf(uses),
+              classes == null ? Set.of() : Set.copyOf(classes),
+              sessions == null ? 0 : sessions);
     } catch (IllegalArgumentException bad) {
       throw CommandFailure.badInput("--class takes the names of classes, such as inventory,guild");
     }

@@ -176,6 +176,26 @@ class TlsTest {
   }
 
   @Test
+  void aLimitedCertificateOpensNoMoreSessionsThanItsCap() throws Exception {
+    tenure(
+        "certs",
+        "limited",
+        "few",
+        "--may",
+        "own",
+        "--class",
+        "guild",
+        "--sessions",
+        "1",
+        "--dir",
+        folder);
+
+    assertThat(http("limited-few", "POST /v1/sessions", "")).startsWith("HTTP/1.1 200");
+    assertThat(http("limited-few", "POST /v1/sessions", "")).doesNotStartWith("HTTP/1.1 200");
+    assertThat(http("limited-guilds", "POST /v1/sessions", "")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
   void aRevokedCertificateLosesItsConnectionsAndNoOtherDoes() throws Exception {
     for (String name : List.of("leaked", "fresh")) {
       tenure("certs", "game-server", "same", "--dir", folder, "--out", file(name));

@@ -7,6 +7,7 @@ import io.tenure.core.config.change.Seats;
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Address;
 import io.tenure.core.port.Ports;
+import io.tenure.core.port.Release;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Delays;
 import io.tenure.core.rpc.Done;
@@ -27,6 +28,8 @@ import io.tenure.core.wire.SessionsWanted;
 import io.tenure.core.work.Timings;
 import io.tenure.protocol.Ids;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.tls.Identity;
+import io.tenure.protocol.tls.Rights;
 import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Lease;
 import io.tenure.protocol.wire.Tenancy;
@@ -182,14 +185,18 @@ public final class ClusterSessions implements Sessions {
             .setLabel(label)
             .setPrincipal(principal)
             .setMayUseReserve(true);
+    Rights rights = Identity.limitsOf(principal);
+    if (rights != null && controller.clusterRuns(Release.V0_5_1)) {
+      open.setCap(rights.sessions());
+    }
     if (!table.hasRoom(open)) {
-      return Async.refused(tooManySessions());
+      return Async.refused(tooManySessions(open));
     }
     long standing = group.standingClasses().stream().mapToLong(Session::bit).sum();
     open.setStandingTables(standing).setUnmetTables(~standing);
     return commit
         .apply(SessionCommand.newBuilder().setOpen(open).build())
-        .require(result -> !result.getFull(), ClusterSessions::tooManySessions)
+        .require(result -> !result.getFull(), () -> tooManySessions(open))
         .map(result -> lease(result.getSession()).build());
   }
 
@@ -452,11 +459,12 @@ public final class ClusterSessions implements Sessions {
             : "this host gives no lease until its cluster is in touch with the others");
   }
 
-  private static Refusal tooManySessions() {
-    return new Refusal(
-        ErrorCode.OVERLOADED,
-        "the cluster has its limit of " + SessionShares.USUAL + " sessions; close some",
-        1_000);
+  private Refusal tooManySessions(SessionCommand.OpenOrBuilder open) {
+    String full =
+        table.isAtCap(open)
+            ? "this certificate's name has its limit of " + open.getCap()
+            : "the cluster has its limit of " + SessionShares.USUAL;
+    return new Refusal(ErrorCode.OVERLOADED, full + " sessions; close some", 1_000);
   }
 
   private static Refusal leaderless() {

@@ -6,7 +6,7 @@ import java.util.Map;
 /**
  * Who may open another session. A whole fleet may share one certificate, so one name may have all
  * the usual ones. The reserve is for the others: each may open more while it has fewer than are
- * left.
+ * left. An operator may also cap a name, in its certificate.
  */
 final class SessionShares {
   static final int USUAL = 50_000;
@@ -18,6 +18,10 @@ final class SessionShares {
   boolean hasRoom(String principal, boolean mayUseReserve) {
     return total < USUAL
         || (mayUseReserve && byName.getOrDefault(name(principal), 0) < USUAL + RESERVE - total);
+  }
+
+  boolean isAtCap(String principal, int cap) {
+    return cap > 0 && byName.getOrDefault(name(principal), 0) >= cap;
   }
 
   void opened(String principal) {

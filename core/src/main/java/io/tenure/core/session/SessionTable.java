@@ -64,7 +64,11 @@ final class SessionTable implements StateMachine<SessionCommand, SessionResult, 
   }
 
   boolean hasRoom(SessionCommand.OpenOrBuilder open) {
-    return shares.hasRoom(open.getPrincipal(), open.getMayUseReserve());
+    return !isAtCap(open) && shares.hasRoom(open.getPrincipal(), open.getMayUseReserve());
+  }
+
+  boolean isAtCap(SessionCommand.OpenOrBuilder open) {
+    return shares.isAtCap(open.getPrincipal(), open.getCap());
   }
 
   boolean isDismissed(long session) {

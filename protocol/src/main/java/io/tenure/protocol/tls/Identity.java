@@ -54,7 +54,7 @@ public record Identity(Kind kind, String name, Rights rights) {
             kind,
             names.get(0),
             kind == Kind.LIMITED
-                ? Rights.of(values(subject, "L"), values(subject, "O"))
+                ? Rights.of(values(subject, "L"), values(subject, "O"), values(subject, "ST"))
                 : Rights.ALL);
       }
     }
@@ -90,6 +90,7 @@ public record Identity(Kind kind, String name, Rights rights) {
     if (kind == Kind.LIMITED) {
       rights.uses().forEach(use -> subject.append(", L=").append(use));
       rights.classes().forEach(className -> subject.append(", O=").append(className));
+      subject.append(rights.sessions() == 0 ? "" : ", ST=" + rights.sessions());
     }
     return subject.toString();
   }

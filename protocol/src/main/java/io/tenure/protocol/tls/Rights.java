@@ -10,12 +10,16 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What a limited certificate allows. Its subject has an L for each use, and an O for each class.
+ * What a limited certificate allows. Its subject has an L for each use, an O for each class, and
+ * perhaps an ST for the sessions.
  *
  * @param classes empty for every class
+ * @param sessions the most that its name may have in a cluster; 0 for no cap of its own
  */
-public record Rights(Set<Use> uses, Set<String> classes) {
-  public static final Rights ALL = new Rights(EnumSet.allOf(Use.class), Set.of());
+public record Rights(Set<Use> uses, Set<String> classes, int sessions) {
+  public static final Rights ALL = new Rights(EnumSet.allOf(Use.class), Set.of(), 0);
+
+  private static final String CAP = ", with sessions up to ";
 
   /** The kinds of call. */
   public enum Use {
@@ -36,21 +40,29 @@ public record Rights(Set<Use> uses, Set<String> classes) {
       throw new IllegalArgumentException(
           "a limited certificate needs one of own, look, post and update, and may name classes");
     }
+    if (sessions < 0) {
+      throw new IllegalArgumentException("a cap on sessions cannot be negative");
+    }
     uses = Collections.unmodifiableSet(EnumSet.copyOf(uses));
     classes = Collections.unmodifiableSet(new TreeSet<>(classes));
   }
 
-  static Rights of(List<String> uses, List<String> classes) {
+  static Rights of(List<String> uses, List<String> classes, List<String> caps) {
+    if (!caps.stream().allMatch(cap -> cap.matches("[1-9]\\d{0,8}"))) {
+      throw new IllegalArgumentException("a limited certificate's ST is its number of sessions");
+    }
     var known = EnumSet.noneOf(Use.class);
     Stream.of(Use.values()).filter(use -> uses.contains(use.toString())).forEach(known::add);
-    return new Rights(known, Set.copyOf(classes));
+    return new Rights(
+        known, Set.copyOf(classes), caps.stream().mapToInt(Integer::parseInt).min().orElse(0));
   }
 
   /** The opposite of {@link #toString}. */
   static Rights parse(String text) {
-    List<String> words = List.of(text.split(" ", -1));
+    List<String> parts = List.of(text.split(CAP, -1));
+    List<String> words = List.of(parts.get(0).split(" ", -1));
     List<String> classes = words.size() > 1 ? List.of(words.get(2).split(",", -1)) : List.of();
-    return of(List.of(words.get(0).split(",", -1)), classes);
+    return of(List.of(words.get(0).split(",", -1)), classes, parts.subList(1, parts.size()));
   }
 
   public boolean allow(Use use, String className) {
@@ -61,6 +73,8 @@ public record Rights(Set<Use> uses, Set<String> classes) {
   @Override
   public String toString() {
     String may = uses.stream().map(Use::toString).collect(Collectors.joining(","));
-    return classes.isEmpty() ? may : may + " in " + String.join(",", classes);
+    return may
+        + (classes.isEmpty() ? "" : " in " + String.join(",", classes))
+        + (sessions == 0 ? "" : CAP + sessions);
   }
 }
