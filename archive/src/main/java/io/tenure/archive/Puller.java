@@ -114,6 +114,10 @@ final class Puller implements Chore.Step {
     }
     FeedCursors at = requireNonNull(cursors);
     lastingRefusal = null;
+    Coverage.Seat seat = last.seats().get(name.cluster());
+    if (last.ended() && seat != null && !last.joined().contains(name.cluster())) {
+      at.noteEndOf(seat.number());
+    }
     if (drain == null) {
       drain = beginDrain(at);
     }

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retired cluster is switched off, and later added again. */
 class ReturnTest {
@@ -68,9 +67,6 @@ class ReturnTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "reformed-cluster-makes-gap: every new feed begins with a gap",
-      withExceptions = AssertionError.class)
   void noGapIsToldIfItIsFormedAnew() throws Exception {
     Files.move(Path.of(lab.host("deu/h1").data()), folder.resolve("wiped"));
     run(0, "lab start deu/h1 --dir " + folder.resolve("lab"));

@@ -6,6 +6,7 @@ import io.tenure.core.wire.FeedPages;
 import io.tenure.core.wire.FeedPosition;
 import io.tenure.core.wire.FeedPull;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,7 @@ public final class FeedCursors {
   private long endStoredIn;
   private int era;
   private long gapThroughMs;
+  private int endedSeat;
 
   /** Changes from between these times may be missing. */
   public record Gap(long fromMs, long throughMs) {}
@@ -97,7 +99,8 @@ public final class FeedCursors {
       shard.throughMs = Math.min(Math.max(shard.throughMs, page.getThroughMs()), pages.getNowMs());
       shard.endedIn = isWhole ? pages.getEndedIn() : 0;
       shard.gapThroughMs = page.getGapThroughMs();
-      if (shard.gapThroughMs != cursor.getGapStoredMs()) {
+      boolean missesNothing = page.getGapIsBlankStart() && followsTheEnd(pages);
+      if (shard.gapThroughMs != cursor.getGapStoredMs() && !missesNothing) {
         gapThroughMs = Math.max(gapThroughMs, shard.gapThroughMs);
       }
     }
@@ -112,6 +115,20 @@ public final class FeedCursors {
       shards.keySet().removeIf(index -> index >= pages.getShardCount());
     }
     return fresh;
+  }
+
+  /** The archive has all that the cluster ever gave, up to the end of that seat. */
+  public void noteEndOf(int seat) {
+    endedSeat = seat;
+  }
+
+  /** Whether the cluster has had at most one seat since, so that no stay of it has been missed. */
+  private boolean followsTheEnd(FeedPages pages) {
+    List<String> seats = pages.getSeatsList();
+    return endedSeat > 0
+        && endedSeat <= seats.size()
+        && Collections.frequency(seats.subList(endedSeat, seats.size()), seats.get(endedSeat - 1))
+            <= 1;
   }
 
   /** No change from before the pull is past this serial. A host of 0.4.1 shows it only by time. */

@@ -131,11 +131,14 @@ final class FeedReading {
 
   private Async<FeedPage> fill(FeedPage.Builder page, Room room, long last, long lastMs) {
     return work.run(Work.FEED, () -> Async.of(fillSome(page, room, last, lastMs)))
-        .then(
-            full ->
-                full
-                    ? Async.of(page.setGapThroughMs(feed.mark().getGapThroughMs()).build())
-                    : fill(page, room, last, lastMs));
+        .then(full -> full ? Async.of(withGap(page)) : fill(page, room, last, lastMs));
+  }
+
+  private FeedPage withGap(FeedPage.Builder page) {
+    long gapMs = feed.mark().getGapThroughMs();
+    return page.setGapThroughMs(gapMs)
+        .setGapIsBlankStart(gapMs != 0 && gapMs == feed.mark().getBlankStartMs())
+        .build();
   }
 
   /** True once the page is whole. */

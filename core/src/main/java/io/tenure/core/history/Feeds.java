@@ -163,7 +163,11 @@ public final class Feeds {
     FeedMark found = markOf(served);
     // This host may be behind the primary that began the feed.
     if (found.hasStored() || hasHistory(served)) {
-      begin(served, found);
+      ShardFeed feed = begin(served, found);
+      // Having no record would not do: objects may have come and gone while history was off.
+      if (served.primary().position() == 0) {
+        feed.noteBlankStart();
+      }
     }
     opened.add(served);
     served
@@ -199,13 +203,14 @@ public final class Feeds {
     }
   }
 
-  private void begin(ServedShard served, FeedMark found) {
+  private ShardFeed begin(ServedShard served, FeedMark found) {
     var feed = new ShardFeed(ports, configView, allowance, served, found);
     served.feed(feed);
     feeds.put(served, new FeedReading(ports.scheduler(), work, configView, records, feed));
     if (feeds.size() == 1) {
       tidySoon();
     }
+    return feed;
   }
 
   private void end(ServedShard served) {

@@ -218,6 +218,11 @@ final class ShardFeed implements Feed {
     tidy();
   }
 
+  /** For a feed that has just begun, in a log that has never had an entry. */
+  void noteBlankStart() {
+    mark.setBlankStartMs(mark.getGapThroughMs());
+  }
+
   /** Gives way to the game if a member is short of room, and removes what is no longer needed. */
   void tidy() {
     if (!kept.isEmpty() && !mark.getLapsed() && !served.primary().hasRoomToSpare()) {
