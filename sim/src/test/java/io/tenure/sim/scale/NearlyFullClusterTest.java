@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,20 +48,6 @@ class NearlyFullClusterTest {
   private final Map<Machine<Node>, Double> firstWork = new HashMap<>();
   private SimClient game;
 
-  @BeforeEach
-  void start() {
-    group.addCluster("use", HOSTS, 4);
-    group.init(64);
-    group.found(List.of("use"), List.of(SimGroup.INVENTORY));
-    group.awaitServing();
-    game = group.client("use");
-    // Until the leader is no longer new, and the hosts have their full share.
-    world.runFor(ofSeconds(25));
-    group.hosts().forEach(host -> host.keepBusy(USUAL_LOAD));
-    group.hosts().forEach(this::takeTurns);
-    play(ofSeconds(2));
-  }
-
   @AfterEach
   void noPromiseIsBroken() {
     group.check();
@@ -70,6 +55,7 @@ class NearlyFullClusterTest {
 
   @Test
   void hostsThatAreFullOfTheirOwnWorkKeepTheirReplicas() {
+    start(64);
     dearer.put(group.hosts().get(5), 1.175);
     dearer.put(group.hosts().get(7), 1.175);
 
@@ -81,6 +67,7 @@ class NearlyFullClusterTest {
 
   @Test
   void aHostThatTurnsClaimsAwayGivesUpPrimariesAndNoReplicas() {
+    start(64);
     Machine<Node> full = group.hosts().get(7);
     dearer.put(full, 1.35);
 
@@ -91,7 +78,20 @@ class NearlyFullClusterTest {
   }
 
   @Test
+  void aFullHostGivesUpNoMorePrimariesThanItMustThoughTheJudgeRestsBetweenSteps() {
+    start(512);
+    Machine<Node> full = group.hosts().get(7);
+    dearer.put(full, 1.42);
+
+    play(ofSeconds(20));
+
+    assertThat(loads.get(full)).isLessThan(1);
+    assertThat(group.node("use").shards().health().leadShares()).containsEntry(full.name(), 0.5);
+  }
+
+  @Test
   void aHostThatHasTurnedClaimsAwayIsNotSetAsideForOneStall() {
+    start(64);
     Machine<Node> full = group.hosts().get(7);
     dearer.put(full, 3.0);
     play(ofSeconds(10));
@@ -106,6 +106,7 @@ class NearlyFullClusterTest {
 
   @Test
   void aHostThatLosesAQuarterOfItsTimeKeepsItsReplicas() {
+    start(64);
     Machine<Node> robbed = group.hosts().get(7);
     robbed.stutter(ofMillis(25), ofMillis(100));
     dearer.put(robbed, 1.16);
@@ -118,6 +119,7 @@ class NearlyFullClusterTest {
   @ParameterizedTest
   @CsvSource({"STARVED, 3", "VERY_SLOW_DISK, 3", "LATE, 10", "DISK, 10", "STALLS, 10"})
   void aSickHostStillLeavesEveryWriteAndNoOtherFollowsIt(Sickness sickness, int withinSeconds) {
+    start(64);
     Machine<Node> sick = group.hosts().get(7);
 
     sickness.afflict(sick);
@@ -130,6 +132,7 @@ class NearlyFullClusterTest {
 
   @Test
   void aBrokenLinkStillCostsOneOfItsEnds() {
+    start(64);
     Machine<Node> one = group.hosts().get(1);
     Machine<Node> other =
         shards().stream()
@@ -147,6 +150,19 @@ class NearlyFullClusterTest {
     play(ofSeconds(2));
 
     assertThat(world.probe("shard_host_set_aside")).isOne();
+  }
+
+  private void start(int shards) {
+    group.addCluster("use", HOSTS, 4);
+    group.init(shards);
+    group.found(List.of("use"), List.of(SimGroup.INVENTORY));
+    group.awaitServing();
+    game = group.client("use");
+    // Until the leader is no longer new, and the hosts have their full share.
+    world.runFor(ofSeconds(25));
+    group.hosts().forEach(host -> host.keepBusy(USUAL_LOAD));
+    group.hosts().forEach(this::takeTurns);
+    play(ofSeconds(2));
   }
 
   /** A queue's wait grows as the time to spare shrinks, until refusals bound it. */

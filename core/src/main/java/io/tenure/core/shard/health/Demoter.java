@@ -77,16 +77,21 @@ final class Demoter {
     return verdicts.demotions().getOrDefault(host, 0);
   }
 
+  /**
+   * A score tells that the last steps were too few, and not by how many. So they at most double.
+   */
   private int change(String host) {
-    return scores.steps(host, steps(host)) - steps(host);
+    int steps = steps(host);
+    return Math.min(scores.steps(host, steps) - steps, Math.max(1, steps));
   }
 
   /** The trouble must be more than a spell, and others able to take the work on. */
   private boolean mayDemote(String host) {
     return verdicts.of(host) == null
-        && scores.nanos(host) >= budget.passingNanos()
         && !peers.areOverloaded()
-        && (steps(host) > 0 || verdicts.demotions().size() < Math.max(1, peers.up().size() / 4));
+        && (steps(host) > 0
+            || (scores.nanos(host) >= budget.passingNanos()
+                && verdicts.demotions().size() < Math.max(1, peers.up().size() / 4)));
   }
 
   private void move(String host) {
@@ -98,6 +103,7 @@ final class Demoter {
     if (change > 0) {
       LOG.info("Moving primaries off {}: it is often slow, or turns claims away", host);
       ports.probe().count("shard_host_demoted");
+      scores.spend(host, steps(host) + change);
     }
     verdicts.demote(host, steps(host) + change);
   }

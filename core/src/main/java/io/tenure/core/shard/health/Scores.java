@@ -69,6 +69,18 @@ final class Scores {
     return Math.min(STEPS, (int) (steps < present ? steps + 0.5 : steps));
   }
 
+  /** The host is demoted so far. Only trouble that comes after this can earn it more. */
+  void spend(String host, int steps) {
+    byHost.computeIfPresent(
+        host,
+        (_, score) ->
+            new Score(
+                Math.min(score.nanos, (steps + 0.5) * STEP_NANOS),
+                score.beganNanos,
+                score.foundNanos,
+                score.lapsesNanos));
+  }
+
   /** Those that have a score. */
   Set<String> hosts() {
     long now = scheduler.nowNanos();
