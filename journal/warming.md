@@ -16,7 +16,7 @@ Java's source says why the start-up cache does not prevent that. It holds profil
 | Lazy: optimise at the 32,768th call, by `Tier2InvokeNotifyFreqLog=15` | It only puts the work off |
 | Idle: the compilers at `SCHED_IDLE` | Second best. See below |
 | Nice: the compilers at nice 10 | No gain |
-| Optimise ahead too, by `SkipTier2IfPossible` | Not run. A host's optimising compiler already takes about 30 s before it is warm |
+| Optimise ahead too, by `SkipTier2IfPossible` | [Run later](bursts-of-compiling.md), to no effect |
 | Play a simulated group in each host | Not built. The simulator's ports would enter the profiles of every call site |
 
 ## The race
