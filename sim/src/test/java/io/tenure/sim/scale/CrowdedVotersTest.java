@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each packet costs a control thread time, so a cluster can be swamped by its own repeats. */
 class CrowdedVotersTest {
@@ -85,6 +86,24 @@ class CrowdedVotersTest {
     world.runFor(ofSeconds(8));
 
     assertThat(world.probe("controller_elected")).isOne();
+    assertThat(world.probe("host_inactive")).isZero();
+  }
+
+  /** Renewals wait behind signatures and complaints, three times at the leader. */
+  @Test
+  @ExpectedToFail(
+      value = "killed-rack-costs-leases: renewals queue with all else at a starved voter",
+      withExceptions = AssertionError.class)
+  void aKilledRackCostsNoLeaseThoughItStarvesEveryVoter() {
+    cluster.run(HOSTS, 4 * HOSTS, HOSTS, 20);
+    SimGroup group = cluster.group();
+
+    charge(3_000);
+    group.hosts().stream()
+        .filter(host -> group.tags(host).containsValue("r2"))
+        .forEach(Machine::kill);
+    world.runFor(ofSeconds(6));
+
     assertThat(world.probe("host_inactive")).isZero();
   }
 

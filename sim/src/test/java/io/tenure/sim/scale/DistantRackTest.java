@@ -8,12 +8,14 @@ import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Settings;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.wire.ClusterRequest;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.Machine;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -64,16 +66,30 @@ class DistantRackTest {
 
   /** A busy host sends them straight to the standby's primary. */
   @Test
-  void aBusyHostsCopiesDoNotGoFromASilentStandbyToASilentContact() {
-    List<Holding> held =
-        world.await(
-            Async.all(IntStream.range(0, 600).mapToObj(_ -> abroad.mint("escrow")).toList()));
-    for (int round = 0; round < 4; round++) {
-      world.await(Async.each(held, each -> abroad.write(each, "before")));
-    }
+  void aBusyHostsCopyDoesNotGoFromASilentStandbyToASilentContact() {
+    group.hosts("b").forEach(host -> host.spaceWork(ofMillis(1)));
+    var ways = new LinkedHashSet<Machine<?>>();
+    world
+        .network()
+        .watch(
+            flight -> {
+              if (flight.body() instanceof ClusterRequest request
+                  && request.hasCopy()
+                  && !request.getForwarded()) {
+                ways.add(flight.to());
+              }
+            });
+    Holding held;
+    do {
+      ways.clear();
+      held = world.await(abroad.mint("escrow"));
+      world.await(abroad.write(held, "by the contact"));
+      world.await(abroad.write(held, "by the shortcut"));
+    } while (ways.size() < 2);
 
-    silenceARack();
-    held.forEach(each -> time(abroad.write(each, "after")));
+    world.network().cut(group.hosts("b"), List.copyOf(ways));
+
+    time(abroad.write(held, "by neither"));
   }
 
   private void silenceARack() {
