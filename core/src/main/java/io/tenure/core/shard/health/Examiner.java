@@ -1,7 +1,6 @@
 package io.tenure.core.shard.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tenure.core.controller.Controller;
 import io.tenure.core.port.Peer;
@@ -26,7 +25,10 @@ final class Examiner {
     /** Its loop is full of work, which others would have to do. */
     OWN_WORK,
 
-    /** Its loop has under half of the usual speed, so little would be lost with it. */
+    /**
+     * Its loop has under half of the usual speed, or no time to answer. So little would be lost
+     * with it.
+     */
     ROBBED,
 
     /** It has stood still, with work to do. */
@@ -43,7 +45,6 @@ final class Examiner {
       HealthProbe.newBuilder().setSyncs(SYNCS).setOfLoad(true).build();
 
   private static final long HOLDS_FOR_NANOS = MILLISECONDS.toNanos(200);
-  private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   /** What is known of one host. */
   private static final class Patient {
@@ -82,9 +83,9 @@ final class Examiner {
     patient.askedNanos = now;
     patient.cause =
         prober
-            .call(process, PROBE, TIMEOUT_NANOS)
+            .call(process, PROBE, Hearings.BEFORE_EXCLUDING_NANOS)
             .map(reply -> diagnose(patient, reply, usualNanos))
-            .orElse(Cause.DISK_OR_NETWORK);
+            .orElse(Cause.ROBBED);
     patient.cause.always(() -> patient.answeredNanos = scheduler.nowNanos());
     return patient.cause;
   }
