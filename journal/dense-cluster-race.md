@@ -58,3 +58,36 @@ The others took that host's load and the copying, and the next one fell behind. 
 | 2 ms, and sending every 8 by a common clock | 40; 86 | 8,700 | 45 | 24; 37 | 6,100 |
 
 Each figure is the median second of one window of 8 s.
+
+## 0.5.0 against the new turns and marks
+
+Forty minutes later, on other machines with as little stolen, 0.5.0 ran and then `ca546b9f`. That has the rests for room, the marks without a copy and the shorter failover, but not yet the judge's or repair's changes. Both had the new generator.
+
+| | 0.5.0 | `ca546b9f` |
+|---|---|---|
+| The import: s; GiB written | 96; 317 | 105; 271 |
+| 34,000 a second | 14; 76 | 14; 42 |
+| 67,000: three windows | 20; 92, 20; 102 and 21; 72 | 25; 139, 21; 90 and 20; 58 |
+| A write's median then, ms | 35 | 38 |
+| Machines busy, %; a loop runs, % | 62; 53 | 55; 44 |
+| For an activation: packets between machines; KB written | 9.2; 66 | 6.8; 35 |
+| 100,000 | 29; 180 | 29; 213 |
+| A robbed host: the worst 5 s; the longest activation | 7,864; 11,272 | 2,753; 4,588 |
+| A killed rack: the longest write | 819 | 721 |
+| Its repair | 16; 98 | 20; 152 |
+| Its shards are whole after, s | 39 | 43 |
+
+**Both releases hold the cluster's share on quiet machines.** So what made this cluster refuse a third of its logins in the last full run was not its own load, but standbys, travellers and robbed machines.
+The new build does the same work with a quarter fewer packets and half the bytes written. Its waits are no shorter beyond the noise, except beside the robbed host, and its repair is a little worse.
+
+All that was refused, 0.02% at 67,000, were claims on the few shared objects that timed out behind another owner.
+
+## Three regions, as a rehearsal
+
+`0e9ba0a7` then ran on those machines as three clusters of 8, 7 and 15 hosts with 13.5 million objects, and the judge no longer cascaded: it set one host aside in an overload of a minute.
+
+- The fullest cluster held 2,070 activations a second for each host, at a local p99 of 139 ms, and not 2,950. Its loops then ran for 78% of the time, on machines that were 63 to 77% busy.
+- A retirement of 4.5 million objects had not ended after 125 s, and the local p99 was 4.5 s meanwhile. Three hosts did most of the shedding. All three were voters, whose loops waited for a core for 21 to 31% of the time.
+- A silent rack left six hosts with that cluster's load. They refused an eighth of the group's logins, and mended no shard in 25 s.
+
+The three races took 113 core-hours.
