@@ -5,13 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.function.LongSupplier;
 
 /**
- * Says whether a shard loop should rest to make room, by trying the opposite for a moment every few
+ * Says whether a shard loop should rest to make room, by trying both ways for a moment every few
  * seconds. It should if it is strained without rests, and calls come as fast with them. Players
  * come when they will, but callers who wait for each answer are slowed by any rest, and nothing in
  * their calls tells the two apart.
  *
- * <p>All hosts try at the same time by the wall clock, since one host's rests alone would hardly
- * slow the callers of a large cluster. See journal/resting-to-make-room.md.
+ * <p>All hosts try the same way at the same time by the wall clock, since one host's rests alone
+ * would hardly slow such callers. See journal/resting-to-make-room.md.
  */
 final class Trials {
   static final long CYCLE_MILLIS = 5_000;
@@ -21,7 +21,7 @@ final class Trials {
    */
   private static final long SETTLING_NANOS = MILLISECONDS.toNanos(40);
 
-  private static final long COUNTED_NANOS = MILLISECONDS.toNanos(80);
+  private static final long COUNTED_NANOS = MILLISECONDS.toNanos(120);
 
   /** The least share of its time for which a strained loop runs, or waits for a core. */
   private static final double BUSY = 0.5;
@@ -39,7 +39,7 @@ final class Trials {
   private static final double CLEAR_LOSS = 0.25;
 
   /** Fewer in a trial prove little, and would share few packets. */
-  private static final int LEAST_CALLS = 100;
+  private static final int LEAST_CALLS = 150;
 
   /** Trials move a score, so that one which met a pause or a burst changes nothing. */
   private static final int SCORE_TO_REST = 2;
@@ -48,8 +48,10 @@ final class Trials {
 
   private enum Phase {
     USUAL,
-    SETTLING,
-    COUNTED
+    BEGINNING_RESTS,
+    WITH_RESTS,
+    ENDING_RESTS,
+    WITHOUT_RESTS
   }
 
   /** Of one phase. Calls are for each nanosecond, and the answers' time is their mean. */
@@ -66,7 +68,7 @@ final class Trials {
   private final LongSupplier wallMillis;
   private final LongSupplier busyNanos;
   private Phase phase = Phase.USUAL;
-  private Rates usual = new Rates(0, 0, 0);
+  private Rates withRests = new Rates(0, 0, 0);
   private long beganNanos;
   private long endsNanos;
   private long busyBeforeNanos;
@@ -100,7 +102,11 @@ final class Trials {
       phase = after(endPhase(nowNanos));
       endsNanos = nowNanos + lengthNanos();
     }
-    return rests() == (phase == Phase.USUAL);
+    return switch (phase) {
+      case USUAL -> rests();
+      case BEGINNING_RESTS, WITH_RESTS -> true;
+      case ENDING_RESTS, WITHOUT_RESTS -> false;
+    };
   }
 
   private boolean rests() {
@@ -124,27 +130,30 @@ final class Trials {
   private Phase after(Rates ended) {
     return switch (phase) {
       case USUAL -> {
-        usual = ended;
-        if (usual.callsInATrial() >= LEAST_CALLS && (rests() || usual.isStrained())) {
-          yield Phase.SETTLING;
+        if (ended.callsInATrial() >= LEAST_CALLS && (rests() || ended.isStrained())) {
+          yield Phase.BEGINNING_RESTS;
         }
         score = 0;
         yield Phase.USUAL;
       }
-      case SETTLING -> Phase.COUNTED;
-      case COUNTED -> {
-        int points = rests() ? pointsForRests(usual, ended) : pointsForRests(ended, usual);
-        score = Math.clamp(score + points, 0, MOST_SCORE);
+      case BEGINNING_RESTS -> Phase.WITH_RESTS;
+      case WITH_RESTS -> {
+        withRests = ended;
+        yield Phase.ENDING_RESTS;
+      }
+      case ENDING_RESTS -> Phase.WITHOUT_RESTS;
+      case WITHOUT_RESTS -> {
+        score = Math.clamp(score + pointsForRests(withRests, ended), 0, MOST_SCORE);
         yield Phase.USUAL;
       }
     };
   }
 
-  private int pointsForRests(Rates with, Rates without) {
+  private static int pointsForRests(Rates with, Rates without) {
     if (!without.isStrained() || with.calls() < (1 - CLEAR_LOSS) * without.calls()) {
       return -2;
     }
-    double noise = 1 / Math.sqrt(usual.callsInATrial());
+    double noise = Math.sqrt(2 / Math.max(LEAST_CALLS, without.callsInATrial()));
     return with.calls() >= (1 - MOST_LOSS - noise) * without.calls() ? 1 : -1;
   }
 
@@ -155,8 +164,8 @@ final class Trials {
         long late = Math.floorMod(wallMillis.getAsLong() + CYCLE_MILLIS / 2, CYCLE_MILLIS);
         yield MILLISECONDS.toNanos(CYCLE_MILLIS * 3 / 2 - late);
       }
-      case SETTLING -> SETTLING_NANOS;
-      case COUNTED -> COUNTED_NANOS;
+      case BEGINNING_RESTS, ENDING_RESTS -> SETTLING_NANOS;
+      case WITH_RESTS, WITHOUT_RESTS -> COUNTED_NANOS;
     };
   }
 }

@@ -22,17 +22,17 @@ class TrialsTest {
   @Test
   void aStrainedLoopRestsForPlayersExceptInItsTrials() {
     loop.run(Load.PLAYERS, 3 * CYCLE);
-    assertThat(loop.run(Load.PLAYERS, 100 * CYCLE)).isBetween(0.95, 0.98);
+    assertThat(loop.run(Load.PLAYERS, 100 * CYCLE)).isBetween(0.95, 0.97);
   }
 
   @Test
   void callersWhoWaitForEachAnswerMeetRestsOnlyInTrials() {
-    assertThat(loop.run(Load.WAITING_CALLERS, 100 * CYCLE)).isLessThan(0.03);
+    assertThat(loop.run(Load.WAITING_CALLERS, 100 * CYCLE)).isLessThan(0.04);
   }
 
   @Test
   void callersWhoWouldLoseAFifthAreSparedToo() {
-    assertThat(loop.run(new Load(10, 0.9, 8, 0.7), 100 * CYCLE)).isLessThan(0.03);
+    assertThat(loop.run(new Load(10, 0.9, 8, 0.7), 100 * CYCLE)).isLessThan(0.04);
   }
 
   @Test
@@ -76,22 +76,22 @@ class TrialsTest {
   void theRestsEndWithinTwoTrialsOnceCallersWait() {
     loop.run(Load.PLAYERS, 10 * CYCLE);
     loop.run(Load.WAITING_CALLERS, 2 * CYCLE);
-    assertThat(loop.run(Load.WAITING_CALLERS, 10 * CYCLE)).isLessThan(0.03);
+    assertThat(loop.run(Load.WAITING_CALLERS, 10 * CYCLE)).isLessThan(0.04);
   }
 
   @Test
   void oneTrialThatMeetsABurstChangesNothing() {
     loop.run(Load.PLAYERS, 10 * CYCLE);
-    loop.run(new Load(30, 1, 10, 0.45), 200);
-    assertThat(loop.run(Load.PLAYERS, CYCLE - 200)).isEqualTo(1);
+    loop.run(new Load(30, 1, 10, 0.45), 400);
+    assertThat(loop.run(Load.PLAYERS, CYCLE - 400)).isEqualTo(1);
   }
 
   @Test
   void threeTrialsInARowThatMeetSmallBurstsChangeNothing() {
     loop.run(Load.PLAYERS, 10 * CYCLE);
     for (int trial = 0; trial < 3; trial++) {
-      loop.run(new Load(12, 0.9, 10, 0.45), 200);
-      assertThat(loop.run(Load.PLAYERS, CYCLE - 200)).isEqualTo(1);
+      loop.run(new Load(12, 0.9, 10, 0.45), 400);
+      assertThat(loop.run(Load.PLAYERS, CYCLE - 400)).isEqualTo(1);
     }
   }
 
@@ -101,6 +101,20 @@ class TrialsTest {
     loop.run(Load.WAITING_CALLERS, 4 * CYCLE);
     later.run(Load.WAITING_CALLERS, 4 * CYCLE - 1_234);
     assertThat(later.restedAtMillis).isNotEmpty().isEqualTo(loop.restedAtMillis);
+  }
+
+  /** Were each to try the opposite of its own way, their effects on the callers would cancel. */
+  @Test
+  void aHostThatRestsAndOneThatDoesNotTryTheSameWayAtOnce() {
+    var other = new FakeLoop(0);
+    loop.run(Load.PLAYERS, 10 * CYCLE);
+    other.run(Load.WAITING_CALLERS, 10 * CYCLE);
+    loop.restedAtMillis.clear();
+    other.restedAtMillis.clear();
+    loop.run(Load.PLAYERS, 300);
+    other.run(Load.WAITING_CALLERS, 300);
+    assertThat(loop.restedAtMillis).containsAll(other.restedAtMillis).hasSizeBetween(150, 170);
+    assertThat(other.restedAtMillis).hasSizeBetween(150, 170);
   }
 
   private static final class FakeLoop {
