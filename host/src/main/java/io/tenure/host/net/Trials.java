@@ -46,6 +46,11 @@ final class Trials {
 
   private static final int MOST_SCORE = 5;
 
+  /** A trial says nothing of a load that has fallen below this share of its calls. */
+  private static final double LIKE_LOAD = 2 / 3.0;
+
+  private static final long GLANCE_NANOS = MILLISECONDS.toNanos(200);
+
   private enum Phase {
     USUAL,
     BEGINNING_RESTS,
@@ -77,6 +82,13 @@ final class Trials {
   private long answersNanos;
   private int score;
 
+  /** The calls for each nanosecond in the last trial that spoke for rests. */
+  private double provenCalls;
+
+  private long glancedNanos;
+  private long callsSinceGlance;
+  private boolean loadHasFallen;
+
   /**
    * @param busyNanos all the time for which the thread has run, or waited for a core
    */
@@ -85,10 +97,12 @@ final class Trials {
     this.busyNanos = busyNanos;
     beganNanos = nowNanos;
     endsNanos = nowNanos;
+    glancedNanos = nowNanos;
   }
 
   void noteCalls(int count) {
     calls += count;
+    callsSinceGlance += count;
   }
 
   void noteAnswer(long tookNanos) {
@@ -102,11 +116,21 @@ final class Trials {
       phase = after(endPhase(nowNanos));
       endsNanos = nowNanos + lengthNanos();
     }
+    if (nowNanos - glancedNanos >= GLANCE_NANOS) {
+      glance(nowNanos);
+    }
     return switch (phase) {
-      case USUAL -> rests();
+      case USUAL -> rests() && !loadHasFallen;
       case BEGINNING_RESTS, WITH_RESTS -> true;
       case ENDING_RESTS, WITHOUT_RESTS -> false;
     };
+  }
+
+  private void glance(long nowNanos) {
+    double asTried = provenCalls * (double) (nowNanos - glancedNanos);
+    loadHasFallen = callsSinceGlance < LIKE_LOAD * asTried;
+    glancedNanos = nowNanos;
+    callsSinceGlance = 0;
   }
 
   private boolean rests() {
@@ -143,7 +167,9 @@ final class Trials {
       }
       case ENDING_RESTS -> Phase.WITHOUT_RESTS;
       case WITHOUT_RESTS -> {
-        score = Math.clamp(score + pointsForRests(withRests, ended), 0, MOST_SCORE);
+        int points = pointsForRests(withRests, ended);
+        provenCalls = points > 0 ? Math.min(withRests.calls(), ended.calls()) : provenCalls;
+        score = Math.clamp(score + points, 0, MOST_SCORE);
         yield Phase.USUAL;
       }
     };

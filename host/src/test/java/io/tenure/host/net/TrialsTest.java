@@ -80,6 +80,16 @@ class TrialsTest {
   }
 
   @Test
+  void theRestsPauseAtOnceWhileFarFewerCallsComeThanWereTried() {
+    loop.run(Load.PLAYERS, 10 * CYCLE + 1_000);
+    var few = new Load(4, 0.4, 2, 0.1);
+    loop.run(few, 400);
+    assertThat(loop.run(few, 2_000)).isZero();
+    loop.run(Load.PLAYERS, 400);
+    assertThat(loop.run(Load.PLAYERS, 1_000)).isEqualTo(1);
+  }
+
+  @Test
   void oneTrialThatMeetsABurstChangesNothing() {
     loop.run(Load.PLAYERS, 10 * CYCLE);
     loop.run(new Load(30, 1, 10, 0.45), 400);
