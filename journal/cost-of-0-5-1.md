@@ -91,6 +91,21 @@ They were then run again with no such limit, on another such machine.
   compared with each other either.
 - Every new run of `cycles` lies within the old ones' range, which is nearly twofold.
 
+## Side by side
+
+A later build of 0.5.1 and release 0.5.0 each had three fresh hosts, on the same four cores of a busy machine, with their data in memory. One caller saved 8 bytes over HTTP to each in turn, and read the state back.
+Each cell has the new figure over the old, for three such labs. CPU leaves the compilers out.
+
+| Saves, in this order | Median wait | CPU |
+|---|---|---|
+| 500 of 100 B | 1.09, 1.06, 1.03 | 0.95, 1.07, 0.93 |
+| 100 of 200 kB | 0.91, 1.08, 0.95 | 0.93, 1.31, 1.03 |
+| After 3,000 more, 2,000 of 100 B | 0.98, 1.00, 0.99 | 0.98, 1.01, 0.99 |
+| After 600 more, 300 of 200 kB | 1.00, 1.00, 0.99 | 0.99, 1.02, 0.98 |
+
+So a warm save costs the same, and HTTP's twofold CPU did not repeat. The first few hundred may take 3 to 9% longer. In those the compilers took more CPU than all other threads,
+and one build's compilers differed nearly twofold between labs, which would explain the scatter above. The other clients were not timed again.
+
 ## Not measured
 
 `light-load`, `survive`, `together`, states of 4 MiB, and saves across

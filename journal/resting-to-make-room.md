@@ -70,11 +70,11 @@ So **no rest is short enough for them**, and their loops are as busy as any. A h
 | Few peers, or cheap turns | It fits the benchmark, and not the same callers on ten hosts. Not built |
 | The next call for an object follows its answer at once | It misses a caller who goes round many objects, and an import. Not built |
 | Calls have fallen since the rests began | A rate that was noted during a stall would excuse any loss afterwards. Not built |
-| **Try the opposite, and compare** | It costs such callers the trials |
+| **Try both, and compare** | It costs such callers the trials |
 
-`Trials` does the last. Every 5 s by the wall clock, a loop does the opposite for 120 ms, and counts the calls of the last 80. All hosts do so together, since one host's rests would hardly slow a large cluster's callers.
+`Trials` does the last. Every 5 s by the wall clock, a loop rests for 160 ms and then goes as long without, and counts the calls of each way's last 120. All hosts do so together, since one host's rests would hardly slow a large cluster's callers.
 A trial speaks for rests if calls come within 5% and the noise as fast with them, and the loop is strained without them: half busy, with backups that take 3 ms to answer. A loop that is not strained, or has under 1,250 calls a second, never tries.
-Two such trials begin the rests, and two that clearly fail end them. A rest is 2 ms, and up to 3 more while the loop is [full even so](gathering.md).
+Two such trials begin the rests, and two that clearly fail end them. They also pause within 0.4 s while a third fewer calls come than were tried. A rest is 2 ms, and up to 3 more while the loop is [full even so](gathering.md).
 
 | Cycles a second, in turn | With the rule | Without |
 |---|---|---|
@@ -82,7 +82,17 @@ Two such trials begin the rests, and two that clearly fail end them. A rest is 2
 | Those, with the hosts on three cores | 4,900; 4,000 | 4,200; 4,700 |
 | 1,000 callers | 39,100; 34,200; 44,700 | 35,400; 34,000; 51,200 |
 
-No loop of the first and last rows rested, and the second's did so for cores either way. So the differences are the machine's. These ran before the mark fell from 70% to half.
+No loop of the first and last rows rested outside a trial, and the second's did so for cores either way. So the differences are the machine's. These ran with the first form of the rule, which began at 70% busy, and in which a loop tried only the opposite of its own way, for 120 ms.
+
+That form had two faults. A model tester's eight callers, right after a heavy load, made 373 and 431 cycles a second against 0.5.0's 759; by reading, the rests had outlasted that load. Hence the pause, which has a unit test and was not rerun with those callers.
+And where some hosts rested and some did not, their trials cancelled each other. Six hosts had 2,000 waiting callers of protected objects, whose writes take 100 ms:
+
+| Thousands of cycles a second, in turn | With the rule | Without |
+|---|---|---|
+| Each tries the opposite | 11.5; 11.7; 11.4; 12.4 | 13.0; 12.4; 12.9 |
+| All try the same way | 10.1; 10.1; 10.6; 11.8; 10.0 | 9.3; 12.5; 11.9 |
+
+The first lost 8%. The second's mean is 6% lower, on a far noisier machine, and some loops still rested. **So for calls that take as long as a trial, the bound of 5% is not shown.** Players' load kept its rests under both.
 
 ## The clients' thread
 
@@ -95,7 +105,7 @@ So after a rest the thread now **writes before it reads**, and the answers carry
 | The rule, but it reads first | 493 | 5.8 | 0.7 | 10.6; 21 |
 | **The rule,** twice | 527; 449 | 5.3; 5.8 | 0.2; 0.3 | 10.3 and 9.2; 19 |
 
-Resting it whenever its loop rests for cores, with no trial, was tried too. That took 8.3 packets to 6.7 on crowded cores, but waiting callers were slower in five pairs of six, by about a sixth.
+Resting it whenever its loop rests for cores, with no trial, was tried too. That took 8.3 packets to 6.7 on crowded cores, but waiting callers were slower in five noisy pairs of six, by about a sixth.
 
 ## Slow answers earn less
 
@@ -112,15 +122,16 @@ Release 0.5.0 and ca546b9f took turns on one cluster in cells. The latter also w
 | With the rule | 20; 58 to 90 | 38 | 6.8 | 44%; 11 to 15% |
 
 The mark was then 70% busy. A quarter of the loops stayed just under it once their neighbours rested, and sent over twice the packets. Some others gave up their rests now and then, presumably for noisy trials.
-So the mark is now half, and marginal trials count less than clear ones. **That last step was not raced.**
+So the mark is now half, and marginal trials count less than clear ones. **Neither that nor the trials' later form was raced there.**
 
 ## What stands in the way
 
 - **The goals for `profile-dense`'s lab,** 550 µs and 8 packets, were not timed on a machine with room. Its ten hosts on ten cores took 478 µs and 6.1 packets at the full rate, with a median of 19 ms. But cores so full gather work under the old rule too.
 - **The loop's own work.** With two regions it is about 360 µs an activation, and no method of Tenure's has over 2.5% of a profile, but for reading the clock, which is [blamed for its neighbours](resting-a-loop.md#flat-out).
+  On real hosts that were full, at about 2,300 a second, sockets' system calls were about 3% of the loop. So more gathering cannot raise that limit.
 - **Game servers' packets** are over half of those that are left in the labs: 2 to 3 calls and one of answers for an activation. A host cannot make calls share a packet.
 - **The voters' round** takes 7.4 ms of a grant's 13 in the host. A cluster of under 32 hosts has one relay, whose machine has about half as many packets again. Asking it every 4 ms has a switch, and was not raced there.
-- **A host with room may still rest:** one that is half busy, on a disk that takes 3 ms. Its grants then take up to about 5 ms longer. And for 10 s after players give way to callers who wait, those are slowed.
+- **A host with room may still rest:** one that is half busy, on a disk that takes 3 ms. Its grants then take up to about 5 ms longer. And if players give way to waiting callers who make as many calls, those are slowed for up to 10 s.
 
 ## Wrong guesses
 
