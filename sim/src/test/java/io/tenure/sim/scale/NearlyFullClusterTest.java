@@ -90,6 +90,18 @@ class NearlyFullClusterTest {
   }
 
   @Test
+  void aHostThatKeepsTurningClaimsAwayDoesNotWaitOutTheRestAfterAnothersDemotion() {
+    start(1_024);
+    List<Machine<Node>> full = List.of(group.hosts().get(5), group.hosts().get(7));
+    full.forEach(host -> dearer.put(host, 1.25));
+
+    play(ofSeconds(14));
+
+    assertThat(group.node("use").shards().health().leadShares())
+        .containsOnlyKeys(full.stream().map(Machine::name).toList());
+  }
+
+  @Test
   void aHostThatHasTurnedClaimsAwayIsNotSetAsideForOneStall() {
     start(64);
     Machine<Node> full = group.hosts().get(7);
@@ -112,6 +124,21 @@ class NearlyFullClusterTest {
     dearer.put(robbed, 1.16);
 
     play(ofSeconds(20));
+
+    assertThat(world.probe("shard_host_set_aside")).isZero();
+  }
+
+  @Test
+  void aFullHostWithBriefStallsAndALittleDelayKeepsItsReplicas() {
+    start(64);
+    Machine<Node> full = group.hosts().get(7);
+    dearer.put(full, 1.175);
+    full.stutter(ofMillis(120), ofSeconds(4));
+
+    for (int second = 0; second < 30; second++) {
+      full.sendLate(ofMillis(second % 2 == 0 ? 12 : 0));
+      play(ofSeconds(1));
+    }
 
     assertThat(world.probe("shard_host_set_aside")).isZero();
   }

@@ -23,6 +23,9 @@ final class Demoter {
   /** The rest after a change, for each primary that it gives every other host. */
   private static final long REST_NANOS = SECONDS.toNanos(5);
 
+  /** A change can have hosts refuse claims for some seconds, which they tell of for two more. */
+  private static final long SETTLING_NANOS = SECONDS.toNanos(7);
+
   private final Ports ports;
   private final Controller controller;
   private final PeerTable peers;
@@ -31,6 +34,7 @@ final class Demoter {
   private final VerdictBudget budget;
   private final ShardMap map;
   private final Coalesced reviews;
+  private long movedAtNanos;
   private long restsUntilNanos;
 
   Demoter(
@@ -48,7 +52,8 @@ final class Demoter {
     this.budget = budget;
     this.map = map;
     reviews = new Coalesced(ports.scheduler(), REVIEW_NANOS, this::review);
-    restsUntilNanos = ports.scheduler().nowNanos();
+    movedAtNanos = ports.scheduler().nowNanos();
+    restsUntilNanos = movedAtNanos;
   }
 
   /** It then goes on for as long as any host has a score. */
@@ -63,14 +68,19 @@ final class Demoter {
       return;
     }
     reviewSoon();
-    if (ports.scheduler().nowNanos() - restsUntilNanos >= 0) {
-      hosts.stream()
-          .filter(host -> change(host) < 0 || (change(host) > 0 && mayDemote(host)))
-          .max(
-              Comparator.<String>comparingInt(host -> Math.abs(change(host)))
-                  .thenComparingDouble(scores::nanos))
-          .ifPresent(this::move);
-    }
+    boolean rests = ports.scheduler().nowNanos() - restsUntilNanos < 0;
+    hosts.stream()
+        .filter(host -> !rests || (change(host) > 0 && cannotWait(host)))
+        .filter(host -> change(host) < 0 || (change(host) > 0 && mayDemote(host)))
+        .max(
+            Comparator.<String>comparingInt(host -> Math.abs(change(host)))
+                .thenComparingDouble(scores::nanos))
+        .ifPresent(this::move);
+  }
+
+  /** The rest is for the last change's own effects to pass, and this trouble has outlasted them. */
+  private boolean cannotWait(String host) {
+    return scores.troubledNanos(host, movedAtNanos) >= SETTLING_NANOS;
   }
 
   private int steps(String host) {
@@ -97,8 +107,9 @@ final class Demoter {
   private void move(String host) {
     int change = change(host);
     long hosts = Math.max(1, peers.up().size());
+    movedAtNanos = ports.scheduler().nowNanos();
     restsUntilNanos =
-        ports.scheduler().nowNanos()
+        movedAtNanos
             + REST_NANOS * Math.abs(change) * map.states().size() / Scores.STEPS / hosts / hosts;
     if (change > 0) {
       LOG.info("Moving primaries off {}: it is often slow, or turns claims away", host);

@@ -51,7 +51,9 @@ final class Examiner {
     Async<Cause> cause = Async.of(Cause.NONE);
     long askedNanos;
     long answeredNanos;
-    boolean wasLate;
+
+    /** A probe that is a little late may have waited for a core, there or on this leader. */
+    final Suspicion suspicion = new Suspicion();
   }
 
   private final Scheduler scheduler;
@@ -96,15 +98,17 @@ final class Examiner {
             - patient.askedNanos
             - reply.getQueuedNanos()
             - (SYNCS - 1) * reply.getSyncNanos();
-    boolean late = took > Lateness.slowNanos(0) + usualNanos + controller.ownGraceNanos();
-    // One late probe may have met a hiccup, or this leader's own work.
-    boolean lateAgain = late && patient.wasLate;
-    patient.wasLate = late;
+    long limit = Lateness.slowNanos(usualNanos) + controller.ownGraceNanos();
+    if (took > limit) {
+      patient.suspicion.late((double) took / limit);
+    } else {
+      patient.suspicion.prompt();
+    }
     double speed = reply.getLoadsList().stream().mapToDouble(LoadMeter::speed).average().orElse(0);
     if (2 * speed < room.usualSpeed()) {
       return Cause.ROBBED;
     }
-    if (lateAgain) {
+    if (patient.suspicion.enough()) {
       return Cause.DISK_OR_NETWORK;
     }
     if (reply.getLoadsList().stream().anyMatch(LoopLoad::getStalled)) {

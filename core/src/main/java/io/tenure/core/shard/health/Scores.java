@@ -63,6 +63,14 @@ final class Scores {
     return score == null ? 0 : score.foundNanos - score.beganNanos;
   }
 
+  /** How much of its spell has come since then. Zero once the spell is over. */
+  long troubledNanos(String host, long sinceNanos) {
+    Score score = byHost.get(host);
+    return score == null || scheduler.nowNanos() - score.lapsesNanos > 0
+        ? 0
+        : Math.min(score.foundNanos - score.beganNanos, score.foundNanos - sinceNanos);
+  }
+
   /** How far the host should be demoted. One on a border stays where it is. */
   int steps(String host, int present) {
     double steps = nanos(host) / STEP_NANOS;

@@ -7,6 +7,9 @@
  * leads fewer shards), <b>set aside</b> (it leaves each shard that has a substitute) or
  * <b>excluded</b> (it leaves all, even short-handed), until {@code Probation} ends that.
  *
+ * <p>Where the others have no {@code Room} for a host's work, its own work is what most often makes
+ * it late. There the {@code Examiner} must first find another cause.
+ *
  * <p>A host that fails only under load passes its probes, and relapses. One that is late for a
  * moment looks just like a sick one, so a {@code VerdictBudget} bounds such verdicts.
  */
