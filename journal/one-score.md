@@ -7,7 +7,7 @@ The [restraint](verdicts-under-strain.md) could delay a verdict by 1.5 or 5 s, b
 
 ## The rules as they stand
 
-A host's score is the time for which it has lately been slow, halved every 30 s.
+A host's score is the time for which it has lately been slow, halved every 30 s. [A later entry](verdicts-near-capacity.md) has the rules for busy loops, and bounds the steps of a demotion.
 
 | A host that | Is set aside |
 |---|---|
