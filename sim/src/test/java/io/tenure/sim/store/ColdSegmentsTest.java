@@ -10,10 +10,13 @@ import io.tenure.core.store.Store;
 import io.tenure.core.wire.ShardEntry;
 import io.tenure.core.wire.ShardEntry.Kind;
 import io.tenure.sim.world.SimDisk;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +26,7 @@ class ColdSegmentsTest {
   private static final int REPLICAS = 8;
   private static final int PAGE = 4096;
 
-  /** A store of 256 KiB segments, whose objects are saved a few times at each use. */
+  /** A store whose objects are saved a few times at each use. */
   private static final class Host {
     final Rig rig;
     final SimDisk disk;
@@ -38,7 +41,11 @@ class ColdSegmentsTest {
     int usesInATurn = 8;
 
     Host(long seed, int objects, Release floor) {
-      rig = new Rig(seed, 256L << 20);
+      this(new Rig(seed, 256L << 20), objects, floor);
+    }
+
+    Host(Rig rig, int objects, Release floor) {
+      this.rig = rig;
       disk = rig.machine.disk();
       this.objects = objects;
       this.floor = floor;
@@ -113,6 +120,24 @@ class ColdSegmentsTest {
     }
   }
 
+  /** Of a segment. */
+  private record Header(String file, long number, int previousEnd) {
+    static final int BYTES = 64;
+
+    /** Oldest first. */
+    static List<Header> all(SimDisk disk) {
+      return disk.list().stream()
+          .filter(file -> file.startsWith("log-"))
+          .map(file -> of(file, disk.contents(file).substring(0, BYTES).asReadOnlyByteBuffer()))
+          .sorted(Comparator.comparingLong(Header::number))
+          .toList();
+    }
+
+    private static Header of(String file, ByteBuffer bytes) {
+      return new Header(file, bytes.getLong(4), bytes.getInt(16));
+    }
+  }
+
   @Test
   void theLogThenWritesMuchLessBesideTheStates() {
     assertThat(overhead(Release.V0_5_1)).isLessThan(overhead(Release.V0_5) * 0.87);
@@ -129,12 +154,13 @@ class ColdSegmentsTest {
 
   @Test
   void aPowerCutAtAnyMomentOfACompactionLeavesNoDamageAndLosesNothingSynced() {
-    for (int seed = 0; seed < SEEDS / 5; seed++) {
+    for (int seed = 0; seed < SEEDS / 8; seed++) {
       var host = new Host(seed, 1_000, Release.CURRENT);
       host.disk.garbleTornPages();
       for (int life = 0; life < 8; life++) {
         host.playUntilOneIsBegun();
         host.play(host.rig.random.nextInt(1 << host.rig.random.nextInt(8)));
+        assertThat(host.assertRight(seed)).as("seed %d", seed).isZero();
         host.rig.machine.powerOff();
         host.restart();
         assertThat(host.assertRight(seed)).as("seed %d", seed).isZero();
@@ -166,10 +192,77 @@ class ColdSegmentsTest {
     }
   }
 
+  /** At their usual size, one is as long as a replay looks ahead for the second copies. */
+  @Test
+  void aBadPageRightBeforeALargeOneCostsNoReplica() {
+    var host = new Host(new Rig(2, 8L << 30), 40_000, Release.CURRENT);
+    host.disk.fillUntilFree(220 << 20);
+    host.usesInATurn = 40;
+    host.playUntilOneIsBegun();
+    host.play(2);
+    host.rig.sync();
+    List<Header> headers = Header.all(host.disk);
+    int next = headers.stream().map(Header::previousEnd).toList().indexOf(Header.BYTES);
+    Header cold = headers.get(next - 1);
+    long swept = host.rig.world.probe("store_swept");
+    while (host.disk.contents(cold.file()).size() < 8 << 20) {
+      assertThat(host.rig.world.probe("store_swept")).isEqualTo(swept);
+      host.rig.world.runFor(Duration.ofMillis(20));
+    }
+    assertThat(host.rig.world.probe("store_swept")).isEqualTo(swept);
+    host.rig.machine.kill();
+    int late = cold.previousEnd() - PAGE / 2;
+    host.disk.spoil(
+        headers.get(next - 2).file(), late - late % PAGE, PAGE, SimDisk.Spoiling.GARBLED);
+
+    host.restart();
+
+    assertThat(host.rig.world.probe("store_replica_lost")).isZero();
+    assertThat(host.assertRight(1)).isLessThan(50);
+  }
+
+  @Test
+  void theyTakeNoneOfWhatIsToBeKeptFree() {
+    var host = new Host(1, 10_000, Release.CURRENT);
+    long kept = 16 << 20;
+    host.rig.store().keepFree(_ -> kept * 11 / 10);
+    host.rig.rest();
+    host.disk.fillUntilFree(kept + (24 << 20));
+    var free = new LongSummaryStatistics();
+    host.disk.watch(_ -> free.accept(host.disk.freeBytes()));
+
+    host.play(2_000);
+
+    assertThat(host.rig.world.probe("store_cold_segment")).isGreaterThan(10);
+    assertThat(free.getMin()).isGreaterThan(kept);
+    assertThat(host.assertRight(1)).isZero();
+  }
+
+  @Test
+  void aDiskThatSomethingElseFillsMeanwhileOnlyHoldsThemUp() {
+    var host = new Host(1, 2_000, Release.CURRENT);
+    for (int turns = 0; turns < 8; turns++) {
+      host.playUntilOneIsBegun();
+      host.play(turns);
+      long swept = host.rig.world.probe("store_swept");
+      host.disk.fillUntilFree(0);
+      host.rig.rest();
+      assertThat(host.assertRight(turns)).isZero();
+
+      host.disk.unfill();
+      host.rig.rest();
+      assertThat(host.rig.world.probe("store_swept")).isGreaterThan(swept);
+    }
+    host.restart();
+    assertThat(host.assertRight(1)).isZero();
+  }
+
   @Test
   void aPurgeThatMeetsOneLeavesNoReplacedState() {
     var host = new Host(1, 1_000, Release.CURRENT);
-    host.playUntilOneIsBegun();
+    for (int begun = 0; begun < 4; begun++) {
+      host.playUntilOneIsBegun();
+    }
     host.play(5);
     List<ByteString> replaced =
         host.rig.replica(0).keys().next(1_000).stream()

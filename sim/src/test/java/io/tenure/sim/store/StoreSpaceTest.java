@@ -11,6 +11,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreSpaceTest {
   private static final long DISK_BYTES = 64 << 20;
@@ -118,6 +119,21 @@ class StoreSpaceTest {
       filling.sync();
     }
     assertThat(filling.replica(1).bytes()).isGreaterThan(DISK_BYTES * 4 / 5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "compaction-says-full: what a compaction must copy can reach the reserve",
+      withExceptions = AssertionError.class)
+  void norWheneverTheLastCompactionHappensToBegin() {
+    for (long bytes = DISK_BYTES; bytes < 2 * DISK_BYTES; bytes += 1 << 20) {
+      var filling = new Rig(2, bytes);
+      for (int key = 0; filling.store().hasRoom(); key++) {
+        filling.put(1, key, 4000);
+        filling.sync();
+      }
+      assertThat(filling.replica(1).bytes()).isGreaterThan(bytes * 4 / 5);
+    }
   }
 
   @Test
