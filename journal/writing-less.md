@@ -113,6 +113,9 @@ On 30 real hosts before these changes, the store was 35% of the shard loop, and 
 
 After the marks' change and the parity's it was 33% of a loop that ran a sixth less, with the new rests. What remains is the first touch of a row, a frame or the kernel's tables, on a core that other threads have just used. The store alone took 1.8 to 2.3 µs of the loop for each KB of entries before, and 1.4 to 1.7 now, in one run each on a crowded machine.
 
+On a host that was full, in a later run of three regions, it was 32%. Compaction took 8.6 points of that, two thirds of them for a checkpoint and its echo, and reads took 6. No method had more than 2.1.
+Checkpoints half as often would save about 2 points *(est.)*, for a longer replay and more moves. A larger cache of heads would save under 1. Neither was built.
+
 ## What is left
 
 Of the lab's 39 KB:
@@ -130,3 +133,6 @@ An import's held files could be made with `fallocate`, for a sixth fewer bytes. 
 ## Tested
 
 `HeavyLogTest` and `ColdSegmentsTest` cut the power, garble pages and purge. On eight real hosts, the audit's part `power-cut` was run with states of up to 700 KB, so that logs were heavy and had cold segments. Eight cuts tore 88 files, and lost nothing.
+A model tester restarted loaded hosts 48 times, after cuts, kills and damage, and found nothing.
+
+Releases 0.5.0 and 0.4.1 each opened a heavy log that the store alone had written with 0.5.0 as its floor, and read all 30,000 records. No host was rolled back under a heavy load.

@@ -12,3 +12,5 @@ What it must copy to be worth its checkpoint can still reach the reserve.
 **Cost.** Smaller compactions, and so more checkpoints, on a disk that is nearly full. That was not timed.
 
 **Test.** `StoreSpaceTest.itDoesNotSaySoForACompactionsCopies`. On real hosts one fill with states of 16 KB reached 83% with the fix, and one without it too. So only the simulator has shown the bug.
+
+**Still open.** Whether it does reach the reserve depends on when the last compaction begins. On simulated disks of six sizes, five fills reached 83 or 84%, and one stopped at 77.5%. `StoreSpaceTest.norWheneverTheLastCompactionHappensToBegin` is expected to fail.
