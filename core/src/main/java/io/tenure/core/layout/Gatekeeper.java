@@ -12,6 +12,7 @@ import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Hop;
 import io.tenure.core.rpc.Messenger;
 import io.tenure.core.rpc.Refusal;
+import io.tenure.core.shard.CopyNeed;
 import io.tenure.core.shard.HostPolicy;
 import io.tenure.core.shard.ShardId;
 import io.tenure.core.shard.Terms;
@@ -193,9 +194,8 @@ public final class Gatekeeper implements HostPolicy {
       expect(ShardId.of(shard.getPlacement()), bytes);
       return null;
     }
-    if (paced
-        && (isPaused()
-            || first.throttle.behind(Throttle.Need.of(shard), ports.scheduler().nowNanos()))) {
+    var need = CopyNeed.of(shard, ports.self().name(), bytes);
+    if (paced && (isPaused() || first.throttle.behind(need, ports.scheduler().nowNanos()))) {
       return null;
     }
     // A shard's last copy is worth half of the headroom.
@@ -334,7 +334,7 @@ public final class Gatekeeper implements HostPolicy {
   }
 
   /** Completes once no loan stands in a page's way, and the throttle lets it pass. */
-  private Async<Done> clear(int table, long bytes, boolean paced, Throttle.Need need) {
+  private Async<Done> clear(int table, long bytes, boolean paced, CopyNeed need) {
     if (disk.excluding(table, lender.lentBytes(table) + bytes, 0) != null) {
       // Loans that were made before this copy was admitted shrink as they are renewed.
       lender.recallAbove(0);
@@ -368,7 +368,7 @@ public final class Gatekeeper implements HostPolicy {
         return Async.refused(
             new Refusal(ErrorCode.RULES_UNMET, ports.self() + " has no more room"));
       }
-      var need = Throttle.Need.of(views.current().shard(shard.packed()));
+      var need = CopyNeed.of(views.current().shard(shard.packed()), ports.self().name(), leftBytes);
       return atFirst(() -> first.clear(table, bytes, paced, need))
           .handle(
               _ ->

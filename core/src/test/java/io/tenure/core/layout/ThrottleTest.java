@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.port.Scheduler;
 import io.tenure.core.rpc.Async;
+import io.tenure.core.shard.CopyNeed;
 import io.tenure.core.wire.LayoutOrders;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,7 @@ class ThrottleTest implements Scheduler {
       timers.clear();
       due.forEach(Runnable::run);
       if (page.isDone()) {
-        page = throttle.spend(1 << 20, refill ? Throttle.Need.REFILL : Throttle.Need.MOVE);
+        page = throttle.spend(1 << 20, refill ? CopyNeed.REFILL : CopyNeed.MOVE);
         mib++;
       }
     }

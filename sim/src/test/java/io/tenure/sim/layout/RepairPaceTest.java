@@ -55,8 +55,8 @@ class RepairPaceTest {
       rig.world.runFor(ofSeconds(1));
     }
 
-    // Each gets two copies of a megabyte, and four hosts share those.
-    assertThat((long) seconds).isLessThan(withOne * 2 * 1_024 / 4 / 64);
+    // Each needs a megabyte, and four hosts share that. A quarter more allows for uneven shards.
+    assertThat((long) seconds).isLessThan(withOne * 1_280 / 4 / 64);
   }
 
   /** Nobody waits for a host that is drained. */

@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairTest {
+
+
   @ParameterizedTest
   @CsvSource({"true, 40", "false, 8"})
   void aHostThatIsBackInTimeGetsItsReplicasBackAndNothingIsCopied(boolean planned, int seconds) {
@@ -206,8 +208,10 @@ class RepairTest {
     rig.host("h6").kill();
     rig.world.runFor(ofSeconds(12));
     rig.host("h5").kill();
+    // They may all be mended within those seconds.
+    assertThat(rig.world.pollWithin(ofSeconds(3), () -> !indexesOf(rig, each -> each.getCompleteCount() == 1).isEmpty()))
+        .isTrue();
     rig.world.runFor(ofSeconds(3));
-    assertThat(rig.status().shardsAtOneCopy()).isPositive();
 
     for (int second = 0; second < 300 && rig.status().shardsAtOneCopy() > 0; second++) {
       rig.world.runFor(ofSeconds(1));

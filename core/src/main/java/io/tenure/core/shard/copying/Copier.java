@@ -6,6 +6,7 @@ import io.tenure.core.port.Ports;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Messenger;
+import io.tenure.core.shard.CopyNeed;
 import io.tenure.core.shard.HostPolicy;
 import io.tenure.core.shard.Loops;
 import io.tenure.core.shard.PlacementCheck;
@@ -62,7 +63,7 @@ public final class Copier {
       };
 
   private record Need(
-      boolean fruitless, boolean lacksACopy, int soundCopies, long order, Replica replica) {}
+      boolean fruitless, CopyNeed purpose, int soundCopies, long order, Replica replica) {}
 
   /**
    * Follows an attempt that found nothing.
@@ -81,7 +82,7 @@ public final class Copier {
     final Queue<Need> queue =
         new PriorityQueue<>(
             Comparator.comparing(Need::fruitless)
-                .thenComparing(need -> !need.lacksACopy())
+                .thenComparing(Need::purpose)
                 .thenComparingInt(Need::soundCopies)
                 .thenComparingLong(Need::order));
 
@@ -144,7 +145,7 @@ public final class Copier {
       var need =
           new Need(
               setbacks.containsKey(replica),
-              Terms.lacksACopy(state),
+              purposeOf(replica),
               steps.soundCopies(state),
               ++needs,
               replica);
@@ -180,15 +181,16 @@ public final class Copier {
     }
   }
 
-  /** A shard that lacks a copy does not wait for those that have more, or only move theirs. */
   private long rivals(Pool pool, Need need) {
-    return pool.equals(paced) && need.lacksACopy()
+    return pool.equals(paced)
         ? pool.running.stream()
-            .map(this::stateOf)
-            .filter(state -> state != null && Terms.lacksACopy(state))
-            .filter(state -> steps.soundCopies(state) <= need.soundCopies())
+            .filter(other -> purposeOf(other).compareTo(need.purpose()) <= 0)
             .count()
         : pool.running.size();
+  }
+
+  private CopyNeed purposeOf(Replica replica) {
+    return CopyNeed.of(stateOf(replica), ports.self().name(), replica.bytesToCome());
   }
 
   private @Nullable ShardState stateOf(Replica replica) {
