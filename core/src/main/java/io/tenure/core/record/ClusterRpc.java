@@ -277,7 +277,7 @@ public final class ClusterRpc {
     // Between hosts with as many loops and shards, that is the loop which has the shard.
     Address loop = configView.groupRuns(Release.V0_5) ? contact.ofLoop(self.loop()) : contact;
     Async<ClusterAnswer> call = messenger.call(loop, request, ClusterAnswer.class, timeoutNanos);
-    if (repeat != null && !isBackground(request)) {
+    if ((repeat != null || request.getStep().hasPost()) && !isBackground(request)) {
       contactWatch.watch(call, seat, contact);
     }
     return (request.getFetch().getClaim().getWaitMs() > 0
