@@ -24,6 +24,14 @@ public final class Pace {
   /** Half a second of a far region's round trip and two commits, at 32 MiB a second. */
   private static final int MOST = 128;
 
+  /**
+   * As in TCP, a narrow window gains most by each prompt step. So all senders come to the same
+   * width, and steps that are late for other reasons do not close it (journal/cheaper-moves.md).
+   */
+  private static final double RISE_IN_A_ROUND = 10;
+
+  private static final double MOST_RISE = 2;
+
   /** Two round trips to the farthest region take less, so a longer step has stood in a queue. */
   private static final long PROMPT_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -98,7 +106,9 @@ public final class Pace {
 
   private void leave(long weight, long tookNanos) {
     open -= weight;
-    double change = tookNanos >= PROMPT_NANOS ? -weight : work.isQueuedAfar() ? -0.5 * weight : 0.5;
+    double rise = Math.min(MOST_RISE, RISE_IN_A_ROUND / width);
+    double change =
+        tookNanos >= PROMPT_NANOS ? -weight : work.isQueuedAfar() ? -0.5 * weight : rise;
     width = Math.clamp(width + change, FEWEST, MOST);
     startNext();
   }

@@ -9,6 +9,7 @@ import io.tenure.core.work.Work;
 import io.tenure.core.work.WorkScheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** A host with no clients sends parcels to one that has some, and opens them one at a time. */
@@ -20,7 +21,10 @@ class PaceTest {
   private final WorkScheduler work = new WorkScheduler(thread, _ -> {}, 1L << 30);
   private final Pace pace = new Pace(thread, work, Work.HANDOVER);
   private final List<Long> waitsAtReceiver = new ArrayList<>();
+  private final Random dice = new Random(1);
   private long receiverFreeNanos;
+  private double shareQueuedAnyway;
+  private double shareSlowAnyway;
 
   @Test
   void aReceiverThatIsFullIsKeptBusyWithAShortQueue() {
@@ -34,6 +38,16 @@ class PaceTest {
     sendFor(MILLI, 500 * MILLI);
 
     assertThat((long) waitsAtReceiver.size() * Pace.STEP_BYTES / 10).isGreaterThan(30_000_000);
+  }
+
+  @Test
+  void stepsThatAreLateWhateverItSendsDoNotCloseTheWindow() {
+    shareQueuedAnyway = 0.4;
+    shareSlowAnyway = 0.2;
+
+    sendFor(MILLI, 300 * MILLI);
+
+    assertThat(waitsAtReceiver).hasSizeGreaterThan(140);
   }
 
   /** Notes the last ten seconds of twenty. */
@@ -55,9 +69,10 @@ class PaceTest {
               waitsAtReceiver.add(waitNanos);
               var answer = new Async<Done>();
               thread.after(
-                  waitNanos + roundTripNanos,
+                  waitNanos + roundTripNanos + (dice.nextDouble() < shareSlowAnyway ? SECOND : 0),
                   () -> {
-                    work.noteClientsAfar(waitNanos > 100 * MILLI);
+                    work.noteClientsAfar(
+                        waitNanos > 100 * MILLI || dice.nextDouble() < shareQueuedAnyway);
                     answer.complete(Done.DONE);
                   });
               return answer;
