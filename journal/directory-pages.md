@@ -64,7 +64,7 @@ A page is a record's body, since the log keeps a second copy of every head. It h
 
 Both sizes include the object's own record and the hosts' fixed share.
 
-**The gain in CPU is not shown.** The estimate was 0.3 to 0.8 µs a name. Each change took only a second or two of CPU here, much of it probably in code that was not yet compiled, and one replica makes a row a third as dear as in the model's run. But a packed name is also still parsed, hashed and rebuilt at both ends. It needs a profile, and alternating runs with millions of names on a quiet machine.
+Pages have since come to [travel packed](cheaper-moves.md#names). Until then, **the gain in CPU was not shown.** The estimate was 0.3 to 0.8 µs a name. Each change took only a second or two of CPU here, much of it probably in code that was not yet compiled, and one replica makes a row a third as dear as in the model's run. But a packed name is also still parsed, hashed and rebuilt at both ends. It needs a profile, and alternating runs with millions of names on a quiet machine.
 
 Records were counted only in the simulator. 600 names of 38 bytes in one slot take at most 15 records in a keeper's replica, so a name among five keepers of three replicas takes under 0.4, and a named object under 3.4. Rows that await folding add up to 16 for each page. A small directory gains less, as each slot of each shard has a page.
 

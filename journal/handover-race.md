@@ -24,6 +24,8 @@ The worst 5 s is the mean of five seconds' p99s. The first two seconds are left 
 A quarter beside seven tenths of the greatest load leaves a thread nearly full, and an eighth does not. A ramp only puts the same share off: a handover of full size would spend nearly all its time at the top.
 An eighth is also what 0.4.1 kept to in overload, and it passes the scheduler's tests of both the waits and the time. For those it has to make up for the thread's stalls, up to 64 ms.
 
+[Later work](cheaper-moves.md) freed the sender from its eighth, and found two ways in which overlapping changes do ship again or late.
+
 **Not shown:** that an eighth is enough at full size. An heir's host takes 325,000 records there. At the rate above that is 110 to 150 s, and the optimizing compiler may or may not bring it under 90. A handover that claims do not feel still gets up to half of the thread.
 
 ## Why the directory is shipped again
@@ -39,7 +41,7 @@ The first cluster to retire had counted 75 million entries, where an even share 
 | **The receivers have far less time than it has** | **2.0** | |
 | **One of its five hosts stands still every 15 s** | **1.4** | |
 
-**So the guess was wrong.** A later change does not restart a sweep. Two things do send entries again, and both come of slowness. A receiver refuses a parcel that has waited 5 s, and a new primary sweeps its shard from the start.
+**So the guess was wrong for those cases.** A later change does not restart a sweep. Two things do send entries again, and both come of slowness. A receiver refuses a parcel that has waited 5 s, and a new primary sweeps its shard from the start.
 The first is presumably what a share of 1% did to the heirs, and the second grows with the handover's length, and with 253 verdicts in 435 s. Neither mechanism was changed. Which it was in that run cannot be told from its counters, and slots are not dealt evenly either.
 
 ## Other work that crawled

@@ -40,3 +40,29 @@ The two seeds of `StrainedClusterTest` that had shown it no longer did, even bef
 before, all of a drained host's moves ended while shards lacked a copy, and now none does.
 
 The throttle is two times at which its debt is paid, in place of a queue and a timer. `ThrottleTest` has its rates.
+
+## Counted again
+
+The arithmetic above was too kind to cells. It squared one time that has the wait of 10 s in it, but a shard with one copy does not wait. Scattered, it has a second copy in moments. In a cell a second failure leaves half of a host's bytes at one copy, and three hosts to copy them.
+And hosts under load really copied about 30 MB a second, and [now 55](cheaper-moves.md#repair). [`odds.py`](../experiments/cells-against-scatter/README.md) gives the chance of a loss in cells over that of 0.4.1, for 450 hosts:
+
+| GiB on a host | 0.5.0 | At 55 MiB a second | And one copy goes before two | And one of its substitutes before the other |
+|---|---|---|---|---|
+| 1 | 2.3 | 1.1 | 0.6 | 0.3 |
+| 2 | 4.1 | 1.8 | 0.9 | 0.5 |
+| 5, as in the target | 8.4 | 3.2 | 1.6 | **0.8** |
+| 10 | 13 | 4.6 | 2.3 | 1.2 |
+| 100 | 32 | 9.8 | 4.9 | 2.5 |
+
+So the order of copies gains more than their speed. In `RepairPaceTest` six hosts lose two under a tight throttle, which leaves eleven shards with one copy:
+
+| Order | None has one copy after, s |
+|---|---|
+| First in the queue, as it was | 195 |
+| Its own places and its own turn at the throttle | 59 |
+| Only for the first of its new members | 124. One host was first in most shards |
+| **Only for one of them, by the shard's index** | 36 |
+
+**Cells are now the safer up to about 7 GiB on a host, by arithmetic, and still not above that.** Each loss is still 17 times larger.
+Cells that grow would not mend it: the fatal sets grow with the square of a cell's size, as fast as the square of the time falls, until a cell has more sets than shards.
+Substitutes outside the cell would about double the rate, as the same four hosts must read it all. What is left is to scatter the shards of hosts that hold much, which was not built.

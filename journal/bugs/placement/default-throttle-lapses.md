@@ -10,4 +10,6 @@
 
 **Cost.** Idle hosts on a fast network copied quicker than that. With hundreds of gigabytes on a host, set a higher rate. There is one rate, so drains, balancing and the move into cells may also go at 64 in place of 32, as far as players do not feel them.
 
+The default has since become [64 everywhere](../../cheaper-moves.md#repair).
+
 **Test.** `ThrottleTest`.
