@@ -23,7 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairTest {
 
-
   @ParameterizedTest
   @CsvSource({"true, 40", "false, 8"})
   void aHostThatIsBackInTimeGetsItsReplicasBackAndNothingIsCopied(boolean planned, int seconds) {
@@ -209,7 +208,10 @@ class RepairTest {
     rig.world.runFor(ofSeconds(12));
     rig.host("h5").kill();
     // They may all be mended within those seconds.
-    assertThat(rig.world.pollWithin(ofSeconds(3), () -> !indexesOf(rig, each -> each.getCompleteCount() == 1).isEmpty()))
+    assertThat(
+            rig.world.pollWithin(
+                ofSeconds(3),
+                () -> !indexesOf(rig, each -> each.getCompleteCount() == 1).isEmpty()))
         .isTrue();
     rig.world.runFor(ofSeconds(3));
 
