@@ -87,3 +87,15 @@ Two causes were found by reading, and each was then shown in the simulator. Whet
 - When its turn came, [all four other keepers shipped too](bugs/configuration/keepers-ship-for-a-waiting-leaver.md), for a leaver that had only waited. That fits the 75 million entries for 33.
 
 A new primary still sweeps its shard from the start, and the keepers that ship for a dark one still stop when it returns. Each now costs seconds, so neither was changed. Nor was the order of a slot's changes, on which Paxos rests.
+
+## The scripts of the limits
+
+They ran once each with all of this, with the quick compiler only, on seven cores of a very busy machine. They are made for eight, and no earlier build ran beside them, so **a loss is not ruled out**.
+
+| | Now | [Before](signals-of-load.md#all-together), on eight |
+|---|---|---|
+| The repair beside robbed hosts: s; times as long as with no load; shed for 100 activations | 5.2; 1.7; 0 | 6.6; 1.7; 0.1 |
+| The retirement: nine tenths after, s; the worst second's p99, ms | **15; 1,663** | 9; 47 |
+| The lost rack at 8,000 a second: shed for 100 activations | **57**, with 3% of the cores idle | 0, and once 19 |
+
+Where hosts share full cores, a sender with half of its thread and a quicker repair both take from the hosts that have players. The slow follower's script and `audit/run repair` were not run.
