@@ -36,6 +36,16 @@ That log is small and its disk roomy, so it has much garbage and moves little ei
 
 On 30 machines of four cores, at 67,000 a second, 0.5.0 wrote 66 KB for an activation, and a build with the marks' change and the loops' new rests wrote 35. Neither had begun to move much. Their imports wrote 317 and 271 GiB.
 
+On 200 machines, with every change, one run against the earlier one. Saves of held objects are counted too.
+
+| | Before | Now |
+|---|---|---|
+| The import, GiB | 4,040 | 2,519 |
+| 20 s at 160,000 a second, GiB | 303 | 198 |
+| KB for each activation served, of 400,000 offered | 62 | 51 |
+
+That import still wrote 2.8 times what it kept, where the store alone writes 1.65. Its 20 million rounds explain about 0.4 more. The rest was not traced.
+
 ### A heavy log's marks follow their batches
 
 A mark had a copy of its batch, so that the two could sync side by side. Without the copy it must come after. Three hosts at 4,300 a second, two turns each:
