@@ -32,6 +32,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -1028,17 +1029,22 @@ abstract class Conformance {
   void sendsNoCallByAHostThatHasJustLostAllItsShards() {
     create();
     var reads = new CopyOnWriteArrayList<Tap.Exchange>();
-    var told = new AtomicInteger();
-    var relievedNanos = new AtomicLong();
-    var relieving = new AtomicBoolean();
+    var leaders = new AtomicInteger(hosts().size());
+    var told = new CopyOnWriteArrayList<Integer>();
+    // Each host dates its table by when it built it, and a client ignores an older one.
+    var position = new AtomicLong();
     tap.filter(
         call -> {
+          position.accumulateAndGet(call.request().getRoutesPosition(), Math::max);
           if (call.response().hasRoutes()) {
-            int leaders = relieving.get() ? 2 : hosts().size();
-            if (told.getAndSet(leaders) != leaders) {
-              relievedNanos.set(System.nanoTime());
+            if (!call.request().hasRoutes()) {
+              return null;
             }
-            return ledBy(leaders, call.response());
+            int count = leaders.get();
+            told.add(count);
+            long latest =
+                position.accumulateAndGet(call.response().getRoutes().getPosition(), Math::max);
+            return call.response().toBuilder().setRoutes(ledBy(count, latest)).build();
           }
           // Refusals make a client ask for routes, and perhaps go round the primary.
           return call.request().hasRead() && reads.add(call) && reads.size() % 3 != 0
@@ -1046,33 +1052,33 @@ abstract class Conformance {
               : call.response();
         });
     Runnable read = () -> assertThat(client.ask("read", id)).startsWith("ok");
-    for (int leaders : List.of(hosts().size(), 2)) {
-      relieving.set(leaders == 2);
-      until(
-          () -> {
-            read.run();
-            assertThat(told).hasValue(leaders);
-          });
-      read.run();
-    }
+    // It asks again only once it has taken the last answer.
+    Runnable learn =
+        () ->
+            until(
+                () -> {
+                  read.run();
+                  assertThat(Collections.frequency(told, leaders.get())).isGreaterThan(1);
+                });
+    learn.run();
+    long relievedNanos = System.nanoTime();
+    leaders.set(2);
+    learn.run();
 
     reads.clear();
     IntStream.range(0, 12).forEach(_ -> read.run());
 
     assertThat(reads)
-        .filteredOn(call -> call.askedNanos() - relievedNanos.get() < TimeUnit.SECONDS.toNanos(4))
+        .filteredOn(call -> call.askedNanos() - relievedNanos < TimeUnit.SECONDS.toNanos(4))
         .allMatch(call -> tap.addresses().indexOf(call.host()) < 2);
   }
 
   /** Whole routes, in which only the tap's first so many hosts are primaries. */
-  private Response ledBy(int leaders, Response real) {
-    Routes.Builder routes =
-        Routes.newBuilder()
-            .setPosition(real.getRoutes().getPosition())
-            .addAllHosts(tap.addresses());
+  private Routes.Builder ledBy(int leaders, long position) {
+    Routes.Builder routes = Routes.newBuilder().setPosition(position).addAllHosts(tap.addresses());
     Routes.ClassRoutes.Builder shards = routes.addClassesBuilder().setClassName("inventory");
     IntStream.range(0, 8).forEach(shard -> shards.addPrimaries(shard % leaders));
-    return real.toBuilder().setRoutes(routes).build();
+    return routes;
   }
 
   static void succeeds(String... command) throws IOException, InterruptedException {
