@@ -2,6 +2,8 @@
 
 **Mended where a host may lower a thread's niceness, as far as one run shows.** Elsewhere leases still lapse, for about a second. Either way, calls wait for several seconds. No answer was wrong, and no owner lost an object.
 
+[A later trace](../../lost-rack.md) puts the planner first too, and gives pods the same precedence with no privilege.
+
 ## How it showed
 
 In [the run of 3,010 hosts](../../crowded-target.md), on 97ef910d, the processes of a rack of 70 were killed in each of three clusters. 480,000 activations were refused. A frozen rack of 56 among 450 hosts had cost no lease.
