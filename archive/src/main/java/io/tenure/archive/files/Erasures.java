@@ -29,10 +29,10 @@ public final class Erasures implements Erased {
   public static final long EVERY_GENERATION = Epochs.generationOf(Long.MAX_VALUE);
 
   /** What is listed of such an id if it can never be minted again. It hides no change. */
-  public static final Visit.Reach GONE = new Visit.Reach(0, 1);
+  public static final Visit.Reach GONE = new Visit.Reach(0, 0);
 
   /** The same if it may yet be minted. No copy of an object can be from before that erasure. */
-  public static final Visit.Reach UNMINTED = new Visit.Reach(0, 0);
+  public static final Visit.Reach UNMINTED = new Visit.Reach(0, 1);
 
   /** For {@code tenure restore}. */
   public static final class Provider implements Reader {

@@ -50,6 +50,7 @@ class ErasuresTest {
     Bucket bucket = Bucket.at(folder.toString());
     Erasures.add(bucket, 1, "inventory", "a/b", new Visit.Reach(Epochs.generationOfEra(3), 5));
     Erasures.add(bucket, 1, "inventory", "~gone", new Visit.Reach(0, 0));
+    Erasures.add(bucket, 1, "inventory", "~unminted", Erasures.UNMINTED);
     bucket.create("erased/abc-1-2-3", new byte[0]);
 
     assertThat(new Erasures(bucket, 1, "group").named())
