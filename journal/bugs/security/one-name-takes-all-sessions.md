@@ -20,7 +20,7 @@ The reserve does not spare a fleet: a name that already has 20,000 gets no more 
 | Caps in the configuration | A change of the group for each new shop, and a second place that says what a name may do |
 | A cap in a plain game server's certificate | Its principal is stored with sessions and states, and has no place for rights. A limited one may be given every use |
 
-It holds once the cluster's hosts all run 0.5.1.
+It holds once the cluster's hosts all run 0.5.1. At first any ST was read as the cap, and a model tester's `ST=California` was shut out by the upgrade. It now has a prefix (`SessionCapTest`).
 
 **What is left.** Handshakes have no limit. Within one name no cap can help. Take a fleet of a thousand servers, and one thief with their key who opens a thousand sessions: a host sees the same certificate and the same calls. For the same reason it cannot tell which of them may take an object. A certificate for each server, [limited](../../../docs/security.md#roles) to its classes, is what tells them apart.
 

@@ -43,7 +43,10 @@ public record Identity(Kind kind, String name, Rights rights) {
    * @throws IllegalArgumentException unless it has exactly one role and one name
    */
   public static Identity of(X509Certificate certificate) {
-    String subject = certificate.getSubjectX500Principal().getName();
+    return ofSubject(certificate.getSubjectX500Principal().getName());
+  }
+
+  static Identity ofSubject(String subject) {
     List<String> units = values(subject, "OU");
     List<String> names = values(subject, "CN");
     for (Kind kind : Kind.values()) {
@@ -54,7 +57,7 @@ public record Identity(Kind kind, String name, Rights rights) {
             kind,
             names.get(0),
             kind == Kind.LIMITED
-                ? Rights.of(values(subject, "L"), values(subject, "O"), values(subject, "ST"))
+                ? Rights.of(values(subject, "L"), values(subject, "O"), caps(subject))
                 : Rights.ALL);
       }
     }
@@ -90,7 +93,8 @@ public record Identity(Kind kind, String name, Rights rights) {
     if (kind == Kind.LIMITED) {
       rights.uses().forEach(use -> subject.append(", L=").append(use));
       rights.classes().forEach(className -> subject.append(", O=").append(className));
-      subject.append(rights.sessions() == 0 ? "" : ", ST=" + rights.sessions());
+      subject.append(
+          rights.sessions() == 0 ? "" : ", ST=" + Rights.CAP_IN_SUBJECT + rights.sessions());
     }
     return subject.toString();
   }
@@ -98,6 +102,13 @@ public record Identity(Kind kind, String name, Rights rights) {
   @Override
   public String toString() {
     return kind + " " + name;
+  }
+
+  private static List<String> caps(String subject) {
+    return values(subject, "ST").stream()
+        .filter(value -> value.startsWith(Rights.CAP_IN_SUBJECT))
+        .map(value -> value.substring(Rights.CAP_IN_SUBJECT.length()))
+        .toList();
   }
 
   private static List<String> values(String subject, String type) {

@@ -11,13 +11,15 @@ import java.util.stream.Stream;
 
 /**
  * What a limited certificate allows. Its subject has an L for each use, an O for each class, and
- * perhaps an ST for the sessions.
+ * perhaps an ST such as {@code sessions:5}. Any other ST is a real state or province.
  *
  * @param classes empty for every class
  * @param sessions the most that its name may have in a cluster; 0 for no cap of its own
  */
 public record Rights(Set<Use> uses, Set<String> classes, int sessions) {
   public static final Rights ALL = new Rights(EnumSet.allOf(Use.class), Set.of(), 0);
+
+  static final String CAP_IN_SUBJECT = "sessions:";
 
   private static final String CAP = ", with sessions up to ";
 
@@ -49,7 +51,8 @@ public record Rights(Set<Use> uses, Set<String> classes, int sessions) {
 
   static Rights of(List<String> uses, List<String> classes, List<String> caps) {
     if (!caps.stream().allMatch(cap -> cap.matches("[1-9]\\d{0,8}"))) {
-      throw new IllegalArgumentException("a limited certificate's ST is its number of sessions");
+      throw new IllegalArgumentException(
+          "a cap on sessions is a number from 1, as in ST=sessions:5");
     }
     var known = EnumSet.noneOf(Use.class);
     Stream.of(Use.values()).filter(use -> uses.contains(use.toString())).forEach(known::add);
