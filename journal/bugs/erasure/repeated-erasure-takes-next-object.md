@@ -6,7 +6,7 @@
 
 **Cause.** Take two runs. In one, the second call repeats the first. In the other, the new player has asked to be erased. Hosts get the same bytes at the same times, so the caller must say which object it means.
 
-**Fix.** `…/erase` takes a look's `tag`, and goes by the generation in it. That rises with each creation and move, and not with a grant or a save. If it differs, and the name has ever been erased or lost, the answer is `STALE_EPOCH`, before any owner is asked to let go. A name that was never erased cannot be meeting a repeat, so it is erased wherever it has moved.
+**Fix.** `…/erase` takes a look's `tag`, and goes by the generation in it. That rises with each creation and move, and not with a grant or a save. If it differs, or the tag is of another id or era, the answer is `STALE_EPOCH`, before any owner is asked to let go. At first a name that had never been erased was let through, and a model tester erased its next player after a plain delete.
 
 A delete with `erase` could always be repeated safely, as it goes by a grant's epoch. But the caller must first take the object, which evicts the new player.
 
@@ -17,6 +17,6 @@ A delete with `erase` could always be repeated safely, as it goes by a grant's e
 | The time at which the wish was made | A game's clock would decide whether personal data stays |
 | Refuse every erasure of a name that was erased before | The new player could then never be erased by that call |
 
-**Cost.** A name's second object that has moved since the look needs another look. The tag is refused until every host runs 0.5.1.
+**Cost.** An object that has moved since the look needs another look. The tag is refused until every host runs 0.5.1.
 
 **Tests.** `EraseCallTest.anErasureWithATag…` and `anErasureUnderAnEpoch…`.

@@ -25,6 +25,8 @@ An erasure that found no object left no mark, and the state goes only by the dir
 
 **Cost.** Three more rounds, and a directory entry, for each erasure of a minted id that is gone. It is `UNKNOWN` while the first home or most keepers are dark.
 
+**Open: `restore-revives-gone-mint`.** A model tester saw a restore bring such an object back, as it always has: it asks the directory only in a class that has had a loss. The fix is to ask for each minted id that has no live record, in the dry run too. It was not tried for want of time. `EraseCallTest.aMintedObjectThatWasDeleted…` is expected to fail.
+
 **Tests.** `SetAsideTest.aStateThatWasSetAsideGoesOnceItsForgottenMint…` and `EraseCallTest.aMintedIdWithNoObjectIsMarked…`.
 
 ## A restore dropped that of a minted id, in silence

@@ -159,6 +159,12 @@ record ObjectCalls(
 
   private Async<Response.Builder> erase(ServedShard served, Request request, Target target) {
     Activate call = request.getActivate().toBuilder().setCreate(true).setAcceptLoss(true).build();
+    if (call.getSeenEpoch() != 0
+        && call.getSeenScope() != transfers.scopeOf(served.table(), call.getId())) {
+      throw new Refusal(
+          ErrorCode.STALE_EPOCH,
+          "the tag is another object's, or from before a loss or restore; look again");
+    }
     // A late copy would destroy the name's next object, so none is served on the off chance.
     long position = Math.max(request.getPosition(), Ids.positionOf(call.getSession()));
     Request dated = request.toBuilder().setActivate(call).setPosition(position).build();

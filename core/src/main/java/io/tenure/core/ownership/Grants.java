@@ -107,12 +107,12 @@ public record Grants(
   public static void spareUnseenObject(Head head, Activate claim, boolean arriving) {
     if (claim.getErase()
         && claim.getSeenEpoch() != 0
-        && Stamps.mayFollowErasure(head)
+        && head.getKind() != Head.Kind.NONE
+        && !(head.getKind() == Head.Kind.DELETED && Stamps.of(head).getCause() == Stamp.Cause.ERASE)
         && head.getGeneration() != Epochs.generationOf(claim.getSeenEpoch()) + (arriving ? 1 : 0)) {
       throw new Refusal(
           ErrorCode.STALE_EPOCH,
-          "the name has been erased or lost before, and may have another object than the tag's; look"
-              + " again, and if that one is meant, erase it with the new tag");
+          "the name may have another object than the tag's; look again, and if that one is meant, erase it with the new tag");
     }
   }
 

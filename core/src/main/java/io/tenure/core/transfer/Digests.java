@@ -45,9 +45,11 @@ final class Digests {
   }
 
   static long ofScope(Configuration configuration, Place place) {
-    int table = place.served().table();
-    return of(
-        configuration.getGroup() + "/" + configuration.getEra() + "/" + table + "/" + place.id());
+    return ofScope(configuration, place.served().table(), place.id());
+  }
+
+  static long ofScope(Configuration configuration, int table, String id) {
+    return of(configuration.getGroup() + "/" + configuration.getEra() + "/" + table + "/" + id);
   }
 
   private static long of(String text) {

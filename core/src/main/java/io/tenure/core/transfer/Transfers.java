@@ -172,4 +172,9 @@ public final class Transfers {
         : saves.write(
             served, parts.getFirst(), Digests.of(parts), null, EraFence.begin(configView));
   }
+
+  /** What every tag of that id has in this era. */
+  public long scopeOf(int table, String id) {
+    return Digests.ofScope(configView.group().configuration(), table, id);
+  }
 }

@@ -312,6 +312,7 @@ public final class ObjectRoutes {
   }
 
   private static Request.Builder erase(Call call, Erasure body) {
+    Tag seen = body.tag() == null ? new Tag(0, 0, 0) : tagIn(body.tag());
     return dated(Request.newBuilder(), body.position())
         .setActivate(
             Activate.newBuilder()
@@ -320,14 +321,14 @@ public final class ObjectRoutes {
                 .setSession(unsigned("session", body.session()))
                 .setRequest(unsigned("request", body.request()))
                 .setIfOwned(IfOwned.TAKE)
-                .setSeenEpoch(body.tag() == null ? 0 : epochIn(body.tag()))
+                .setSeenEpoch(seen.epoch())
+                .setSeenScope(seen.scope())
                 .setErase(true));
   }
 
-  private static long epochIn(String tag) {
+  private static Tag tagIn(String tag) {
     return Tag.parse(tag)
-        .orElseThrow(() -> new Refusal(ErrorCode.INVALID, "tag must be as a look gave it"))
-        .epoch();
+        .orElseThrow(() -> new Refusal(ErrorCode.INVALID, "tag must be as a look gave it"));
   }
 
   static Hold.Builder hold(Call call, Proof proof) {

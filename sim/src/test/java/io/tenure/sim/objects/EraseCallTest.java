@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A claim that erases, with no hold of its own. */
 final class EraseCallTest {
@@ -143,7 +144,7 @@ final class EraseCallTest {
   void anErasureWithATagSparesTheNextObjectThoughItIsRepeatedAsANewRequest(
       String erasing, String nextHome) {
     stage.put("a", RACK, "ann", "me");
-    long seen = epochShownOfAnn();
+    Tag seen = tagOf("ann");
     assertThat(eraseAnn(erasing, seen).hasErased()).isTrue();
     assertThat(eraseAnn(erasing, seen).hasErased()).as("with no next object").isTrue();
     Holding next = stage.hold(nextHome, RACK, "ann");
@@ -152,21 +153,48 @@ final class EraseCallTest {
 
     stage.await(stage.client(nextHome).write(next, "another"));
     stage.await(stage.client(nextHome).release(next));
-    long seenAgain = epochShownOfAnn();
+    Tag seenAgain = tagOf("ann");
     stage.put(nextHome, RACK, "ann", "saved after the look");
     assertThat(eraseAnn(erasing, seenAgain).hasErased()).isTrue();
     assertThat(stage.shown("c", RACK, "ann")).isEqualTo("NOT_FOUND");
   }
 
-  private long epochShownOfAnn() {
-    return Tag.parse(stage.await(stage.client("c").look(RACK, "ann")).getTag())
-        .orElseThrow()
-        .epoch();
+  @Test
+  void anErasureWithATagSparesTheNextObjectAfterAPlainDeleteAndAnyOtherName() {
+    stage.put("a", RACK, "ann", "me");
+    stage.put("a", RACK, "bob", "me");
+    Tag seen = tagOf("ann");
+    assertThat(eraseAnn("a", tagOf("bob")).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+    stage.await(stage.client("a").delete(stage.hold("a", RACK, "ann")));
+    stage.put("a", RACK, "ann", "another");
+
+    assertThat(eraseAnn("b", seen).getFailure().getCode()).isEqualTo(ErrorCode.STALE_EPOCH);
+
+    assertThat(stage.shown("c", RACK, "ann")).isEqualTo("another");
   }
 
-  private Response eraseAnn(String cluster, long seenEpoch) {
+  @Test
+  @ExpectedToFail(
+      value = "restore-revives-gone-mint: a restore asks the directory only after a loss",
+      withExceptions = AssertionError.class)
+  void aMintedObjectThatWasDeletedAndThenErasedStaysOutOfARestore() {
+    String id = mint();
+    Keeper.Backup backup = keeper.backup();
+    stage.await(stage.client("a").delete(stage.hold("a", RACK, id)));
+    stage.raw("a", erasure("a", RACK, id));
+
+    keeper.restore(backup);
+
+    assertThat(stage.shown("c", RACK, id)).isEqualTo("NOT_FOUND");
+  }
+
+  private Tag tagOf(String id) {
+    return Tag.parse(stage.await(stage.client("c").look(RACK, id)).getTag()).orElseThrow();
+  }
+
+  private Response eraseAnn(String cluster, Tag seen) {
     Request.Builder call = erasure(cluster, RACK, "ann");
-    call.getActivateBuilder().setSeenEpoch(seenEpoch);
+    call.getActivateBuilder().setSeenEpoch(seen.epoch()).setSeenScope(seen.scope());
     return stage.raw(cluster, call);
   }
 
