@@ -83,7 +83,7 @@ What would mend it is an inbox that takes Raft and renewals first. `CrowdedVoter
 
 - **One silent host** under strain is given a second, and a rack of an overloaded cluster 0.4 s and the grace. That is [deliberate](verdicts-under-strain.md).
 - **A client that starts while its chosen seed is silent** opens its session after 1.3 s.
-- **A post to another cluster** waits 2.7 s if its contact is silent, since posts, updates and scouts are not watched. Atomic writes, looks, waits and posts within the cluster took under 0.5 s in the simulator, among 12, 30 and 60 hosts.
+- **An update to another cluster** waits out its timeout if its contact is silent, by reading, since updates and scouts are not watched. Atomic writes, looks, waits and posts within the cluster took under 0.5 s in the simulator, among 12, 30 and 60 hosts.
 - **Each session's first claim at a new primary is sent back for a later date,** which is one more exchange after the hold.
 - **A slow second copy stays in the writes.** It could be only a source, as it is elsewhere. But the primary would then be the one complete member, and its loss would stop the shard until the slow host had been copied. Not built.
 - Nothing here ran on 448 crowded hosts, where planning took 2.5 s, or under a kubelet.

@@ -12,6 +12,8 @@
 **Fix.** The list goes rack by rack, and a lost host's callers go to their first fallback. An overdue shortcut has the usual contact probed beside it. The longest call is then 0.45 s, at a round trip of 40 ms.
 Watching the second try too would cost 0.4 s more for each contact, and would refuse calls that a slow network still answers.
 
+A post, which is not repeated, was not watched at all, and took 2.7 s. It now is.
+
 **Cost.** One more probe for each overdue shortcut. A rack with over a third of the hosts can still have two of a host's contacts. The silent cluster's leader makes the list, so it must run 0.5.1.
 
 **Test.** `DistantRackTest`. No lab had the layout that shows it, before or after.

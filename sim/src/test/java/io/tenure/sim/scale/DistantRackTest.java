@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
 import io.tenure.core.Settings;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,17 @@ class DistantRackTest {
 
   @Test
   void aRoamerDoesNotMeetTwoSilentContactsInARow() {
+    callEachPlayerInTheSilence(id -> abroad.activate("inventory", id, Claim.FAIL));
+  }
+
+  @Test
+  void aPostDoesNotWaitOutASilentContact() {
+    long issued = world.wallMillis();
+    callEachPlayerInTheSilence(
+        id -> abroad.post("inventory", id, "gift", issued, ByteString.copyFromUtf8("coins")));
+  }
+
+  private void callEachPlayerInTheSilence(Function<String, Async<?>> call) {
     SimClient home = group.client("a");
     List<String> players = IntStream.range(0, 100).mapToObj(each -> "p" + each).toList();
     world.await(
@@ -58,7 +71,7 @@ class DistantRackTest {
 
     silenceARack();
     for (String id : players) {
-      time(abroad.activate("inventory", id, Claim.FAIL));
+      time(call.apply(id));
       time(home.mint("inventory"));
       world.runFor(ofMillis(10));
     }
