@@ -33,6 +33,7 @@ Without room the accused is probed. Its reply tells where its loop's time has go
 | Its loop has under half of the witnesses' speed, or it does not answer in 0.4 s. Little capacity would be lost | It goes after 1.5 s, whatever the budget. If it is grossly late, at once |
 | The probes are slow even without their wait for the loop: its disk or network | It goes after 5 s of that, or at once if it is grossly late |
 | It keeps standing still, neither running nor waiting for a core | It goes after 5 s of that |
+| None of these, but it is grossly late again and again, as a very slow processor makes it | It goes after 5 s of that |
 | None of these | No verdict, and no score. If it turns claims away it is demoted |
 
 Such a verdict has the budget's full price. Speed is the time that the loop ran, over the time for which it had work. Linux counts running and waiting, but not stolen time for each thread.
@@ -93,7 +94,7 @@ One waste was seen only by reading. Every third try goes round by another host, 
 
 - Without room, one host that falls silent is left after about 0.55 s, and not 0.15. Racks and dead processes are judged as before.
 - There a host whose disk or network is moderately slow keeps writes waiting for up to 10 s. If it is only a little slow, it stays.
-- A machine whose processor is simply slower looks like one with more work. Near capacity it is demoted, and stays a backup.
+- A machine whose processor is simply slower looks like one with more work. Near capacity it is demoted, and stays a backup unless its answers take over about 0.2 s. A model tester found by reading that at first it stayed even then.
 - So does a robbed one, if its kernel counts stolen time as running. The machines of these runs were not checked for that. Off Linux no loop seems busy, and the judge is as it was.
 - With room, a healthy host that is late for a moment is still set aside, within the budget.
 - All hosts must run 0.5.1 for any of this.

@@ -158,6 +158,21 @@ class NearlyFullClusterTest {
   }
 
   @Test
+  void aHostWhoseProcessorIsTooSlowToKeepUpLeavesEveryWriteInTenSeconds() {
+    start(64);
+    Machine<Node> slow = group.hosts().get(7);
+
+    for (int turn = 0; turn < 32; turn++) {
+      Runnable end = slow.stall(Side.SHARDS);
+      play(ofMillis(300));
+      end.run();
+      play(ofMillis(12));
+    }
+
+    assertThat(shards()).noneMatch(shard -> members(shard).contains(slow.name()));
+  }
+
+  @Test
   void aBrokenLinkStillCostsOneOfItsEnds() {
     start(64);
     Machine<Node> one = group.hosts().get(1);
