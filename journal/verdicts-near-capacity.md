@@ -60,7 +60,7 @@ Only the last was built.
 
 ## On real hosts
 
-Four hosts have a core each, and the quick compiler only. The machine ran much else. One host is stopped for a quarter of the time, 4 ms at a time. One run each, of 35 s.
+Four hosts have a core each, and the quick compiler only. The machine ran much else. One host is stopped for a quarter of the time, 4 ms at a time. One run each, of 35 s, with the first form of the examination.
 
 | At 11,000 activations a second | Before | With the examination |
 |---|---|---|
@@ -92,7 +92,7 @@ One waste was seen only by reading. Every third try goes round by another host, 
 
 ## Costs, and what is left
 
-- Without room, one host that falls silent is left after about 0.55 s, and not 0.15. Racks and dead processes are judged as before.
+- Without room, one host that falls silent is left after about 0.55 s, and not 0.15, by the sum of the waits. Racks and dead processes are judged as before.
 - There a host whose disk or network is moderately slow keeps writes waiting for up to 10 s. If it is only a little slow, it stays.
 - A machine whose processor is simply slower looks like one with more work. Near capacity it is demoted, and stays a backup unless its answers take over about 0.2 s. A model tester found by reading that at first it stayed even then.
 - So does a robbed one, if its kernel counts stolen time as running. The machines of these runs were not checked for that. Off Linux no loop seems busy, and the judge is as it was.
