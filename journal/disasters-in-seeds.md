@@ -62,10 +62,21 @@ A model's measurements of 6a788332, with the draft. The digits are clusters, mov
 | Both lines | rack 422111, 421201, 312200; cluster 321201, 422101 | Clean, in 103 million states |
 | The second line alone | rack 422101, 312200 | Older states, never two objects |
 
-## What the judge still excuses
+## A stricter judge
 
-A second reader, a model, found three things that `LossLedger` lets pass and the manual forbids. So the seeds above say more about second owners than about needless losses.
+A second reader, a model, found three things that `LossLedger` let pass and the manual forbids. `LossLedgerTest` has each.
 
-- Once any copy of the latest state is destroyed, `--keep-older` may serve any older state, and not only the newest that is left.
-- A protected write may be undone or lost once any two clusters have been struck, even if both its standbys are intact.
-- An unused or deleted name may be `LOST` in any run that has a loss, even before it.
+| It excused | It now demands |
+|---|---|
+| Any older state, once a copy of the latest was destroyed | That no write is undone which was the object in a snapshot that was put back, or which rests at an intact standby |
+| A protected write, once any two clusters were struck | That two of the clusters on its seat's lists were, before the answer |
+| `LOST` for an unused or deleted name, in any run with a loss | An operator's write-off before the answer, and for a deleted one a fault since the deletion |
+
+Seeds 1 to 110 pass under it, so it has shown no bug of the product. It is still lenient where it cannot know what a disk holds: after a claim from elsewhere, it takes the state for gone.
+
+**A wrong guess.** Seed 111 failed under the first version, which took a snapshot's state for left whatever came later. But that copy had rightly given way to a later state, which a second put-back then destroyed. So a snapshot counts only if no loss came after the word to keep it.
+
+## Objects that flee
+
+To find `later-seat-is-not-awaited`, nine objects now go to a cluster before its snapshot, and leave each victim for the next just before it is struck, or else for the newest cluster. **That has not found it either:** 170 seeds passed with the bug planted in the fixed core, but for seed 111's false alarm. They were not run on 6a788332.
+In 70 of them, 6 did without a silent later seat, and in only one was an object known to that seat alone. The stories show why: the spare is often added before the first loss, and a victim or refuge is often dark by then. Keeping the spare for the wait after a put-back is the next thing to try.

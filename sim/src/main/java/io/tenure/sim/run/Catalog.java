@@ -46,6 +46,13 @@ final class Catalog {
     return name;
   }
 
+  /** A name that {@link #pick} never gives. */
+  Name apart(int number) {
+    var name = new Name(plan.classes().get(number % 3 == 0 ? 1 : 0).name(), "apart" + number);
+    touched.add(name);
+    return name;
+  }
+
   Set<Name> touched() {
     return touched;
   }

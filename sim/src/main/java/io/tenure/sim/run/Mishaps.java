@@ -17,7 +17,16 @@ final class Mishaps {
    *
    * @param place where it comes in the run, from 0 to 1
    */
-  record Step(double place, Region region, Runnable act) {}
+  record Step(double place, Kind kind, Region region, Runnable act) {}
+
+  /** What a step means for the objects in its region. */
+  enum Kind {
+    /** What a later loss leaves is from this moment. */
+    FREEZES,
+    DESTROYS,
+    DARKENS,
+    OTHER
+  }
 
   private record Span(double from, double until) {
     double draw(Dice dice) {
@@ -93,20 +102,20 @@ final class Mishaps {
     switch (loss) {
       case PUT_BACK -> {
         var snapshot = new AtomicReference<Region.Snapshot>();
-        add(before, region, () -> takeSnapshot(region, snapshot));
-        add(strike, region, () -> putBack(region, snapshot));
+        add(before, Kind.FREEZES, region, () -> takeSnapshot(region, snapshot));
+        add(strike, Kind.DESTROYS, region, () -> putBack(region, snapshot));
       }
       case GATHERING -> {
-        add(before, region, () -> sendARackAway(region));
-        add(strike, region, () -> emptyTwoRacks(region));
+        add(before, Kind.FREEZES, region, () -> sendARackAway(region));
+        add(strike, Kind.DESTROYS, region, () -> emptyTwoRacks(region));
       }
       case REBUILD -> {
         if (dice.oneIn(2)) {
-          add(before, region, () -> sendARackAway(region));
+          add(before, Kind.FREEZES, region, () -> sendARackAway(region));
         }
-        add(strike, region, () -> destroyTwoRacks(region));
+        add(strike, Kind.DESTROYS, region, () -> destroyTwoRacks(region));
       }
-      case GIVE_UP -> add(strike, region, () -> emptyAllRacks(region));
+      case GIVE_UP -> add(strike, Kind.DESTROYS, region, () -> emptyAllRacks(region));
     }
     // One that comes amid another's runbook is mostly dealt with first.
     boolean urgent = !within.equals(WHOLE_RUN) && !dice.oneIn(4);
@@ -131,7 +140,7 @@ final class Mishaps {
     outages++;
     double start = within.draw(dice);
     double retirement = between(start, start + 0.01);
-    add(start, region, () -> darken(region));
+    add(start, Kind.DARKENS, region, () -> darken(region));
     add(retirement, region, () -> retire(region));
     if (dice.oneIn(5)) {
       add(between(retirement, 1), region, () -> abandon(region));
@@ -262,7 +271,11 @@ final class Mishaps {
   }
 
   private void add(double place, Region region, Runnable act) {
-    steps.add(new Step(place, region, act));
+    add(place, Kind.OTHER, region, act);
+  }
+
+  private void add(double place, Kind kind, Region region, Runnable act) {
+    steps.add(new Step(place, kind, region, act));
   }
 
   private double between(double least, double most) {

@@ -8,7 +8,9 @@ import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.SimNetwork;
 import io.tenure.sim.world.World;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
@@ -54,8 +56,11 @@ final class Recoveries {
     plan.joined().forEach(cluster -> travellers.send(plan.names(), cluster));
     travellers.rest();
     Region last = theatre.newcomer();
-    for (Mishaps.Step step : Mishaps.draw(theatre)) {
+    var steps = new ArrayDeque<>(Mishaps.draw(theatre));
+    while (!steps.isEmpty()) {
+      Mishaps.Step step = steps.remove();
       lead(last, step.region());
+      moveFugitives(step, steps);
       step.act().run();
       last = step.region();
     }
@@ -104,6 +109,30 @@ final class Recoveries {
       travellers.sendOn(dice.between(0, most), next.name(), other.name());
     }
     world.runFor(dice.oneIn(12) ? QUIET : dice.millis(300, 6000));
+  }
+
+  /**
+   * They go from each victim to the next, or else to the cluster that is likeliest to be cut off.
+   */
+  private void moveFugitives(Mishaps.Step step, Collection<Mishaps.Step> later) {
+    String here = step.region().name();
+    if (step.kind() == Mishaps.Kind.FREEZES) {
+      travellers.lure(here);
+    } else if (step.kind() == Mishaps.Kind.DESTROYS) {
+      Region next =
+          later.stream()
+              .filter(
+                  each ->
+                      each.kind() == Mishaps.Kind.DESTROYS || each.kind() == Mishaps.Kind.DARKENS)
+              .map(Mishaps.Step::region)
+              .filter(region -> !region.equals(step.region()))
+              .findFirst()
+              .orElse(theatre.newcomer());
+      travellers.evacuate(here, () -> (dice.oneIn(4) ? theatre.newcomer() : next).name());
+    } else {
+      return;
+    }
+    world.runFor(Duration.ofSeconds(1));
   }
 
   private void changeConfiguration() {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 
 /**
  * Many objects that each move seldom, by a way of its own. So one order of faults meets many orders
@@ -29,7 +30,9 @@ final class Travellers {
   private static final Duration TIMEOUT = Duration.ofSeconds(6);
 
   /** For how long after its answer a claim that failed may yet move the object. */
-  private static final long LINGERING_US = 30_000_000;
+  static final long LINGERING_US = 30_000_000;
+
+  private static final int FUGITIVES = 9;
 
   private final Workload load;
   private final SimGroup group;
@@ -37,6 +40,7 @@ final class Travellers {
   private final Map<String, SimClient> servers = new HashMap<>();
 
   private final SequencedMap<Catalog.Name, String> lastGrantedIn = new LinkedHashMap<>();
+  private final Map<Catalog.Name, String> fugitives = new LinkedHashMap<>();
   private int underWay;
 
   Travellers(Workload load) {
@@ -61,6 +65,39 @@ final class Travellers {
       int first = dice.oneIn(2) ? 0 : there.size() * 3 / 4;
       setOut(there.remove(dice.between(first, there.size() - 1)), to);
     }
+  }
+
+  /**
+   * A few objects keep just ahead of the losses, which chance moves almost never do twice in a row.
+   * This brings some of them to a cluster that will come back with them.
+   */
+  void lure(String cluster) {
+    for (int number = 0; number < FUGITIVES; number++) {
+      if (dice.oneIn(2)) {
+        flee(load.catalog().apart(number), cluster);
+      }
+    }
+  }
+
+  /** Most of those that are in the cluster leave it, so that it forgets where they went. */
+  void evacuate(String cluster, Supplier<String> refuge) {
+    for (Catalog.Name name : List.copyOf(fugitives.keySet())) {
+      if (cluster.equals(fugitives.get(name)) && !dice.oneIn(6)) {
+        flee(name, refuge.get());
+      }
+    }
+  }
+
+  private void flee(Catalog.Name name, String cluster) {
+    SimClient server = server(cluster);
+    underWay++;
+    claim(server, name)
+        .then(
+            holding -> {
+              fugitives.put(name, cluster);
+              return save(server, holding).then(_ -> server.release(holding));
+            })
+        .always(() -> underWay--);
   }
 
   private void setOut(Catalog.Name name, String cluster) {

@@ -1,111 +1,97 @@
 package io.tenure.sim.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.check.Call;
+import io.tenure.check.Call.Op;
 import io.tenure.client.Claim;
 import io.tenure.client.Holding;
+import io.tenure.core.Settings;
+import io.tenure.core.config.change.ClassSpec;
 import io.tenure.sim.group.SimClient;
 import io.tenure.sim.group.SimGroup;
 import io.tenure.sim.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** An object is saved in use, and then in jpn. The answers that follow are made up. */
+/** The ledger is told of losses that never happen, and asked about answers that nobody gave. */
 class LossLedgerTest {
-  private final SimGroup group = SimGroup.serving(1, List.of("use", "deu", "jpn"));
-  private final World world = group.world();
-  private final CopyWatch copies = new CopyWatch(group);
-  private final LossLedger ledger = new LossLedger(group, copies);
-  private Call older;
-  private Call latest;
+  private final World world = new World(1);
+  private final SimGroup group = new SimGroup(world, Settings.DEFAULTS);
+  private LossLedger ledger;
+  private CopyWatch copies;
+  private SimClient game;
 
   @BeforeEach
-  void saveInBoth() {
-    older = saveIn("use");
-    latest = saveIn("jpn");
+  void found() {
+    List.of("a", "b", "c", "d").forEach(name -> group.addCluster(name, 3, 3));
+    copies = new CopyWatch(group);
+    ledger = new LossLedger(group, copies);
+    group.init(1);
+    var standbys = Map.of("a", List.of("b", "c"));
+    group.found(
+        group.clusters(),
+        List.of(
+            SimGroup.INVENTORY,
+            new ClassSpec("escrow", 3, true, SimGroup.ESCROW.rules(), standbys, false)));
+    game = group.client("a");
   }
 
   @Test
-  void anOlderStateIsExcusedByAPutBackOfTheLatestAndThenTheWord() {
-    ledger.putBack("jpn", 0);
-    ledger.askedToKeepOlder("jpn");
-    grantTheOlder();
-    assertThat(group.check(ledger).passed()).isTrue();
+  void aPutBackUndoesNoWriteThatItsSnapshotHas() {
+    Call first = save("inventory");
+    Call inSnapshot = save("inventory");
+    long snapshotUs = later();
+    Call afterIt = save("inventory");
+    ledger.putBack("a", snapshotUs);
+    ledger.askedToKeepOlder("a");
+
+    assertThat(ledger.mayUndo(inSnapshot, afterIt, answer("inventory", Call.OK))).isTrue();
+    assertThat(ledger.mayUndo(first, inSnapshot, answer("inventory", Call.OK))).isFalse();
   }
 
   @Test
-  void aPutBackOfAnotherClusterExcusesNoOlderState() {
-    ledger.putBack("use", 0);
-    ledger.askedToKeepOlder("use");
-    assertTheOlderIsRefuted();
+  void aProtectedWriteIsLostOnlyWithTwoOfItsOwnClusters() {
+    save("escrow");
+    ledger.askedToAbandon("a");
+    ledger.askedToAbandon("d");
+    assertThat(ledger.mayBeLost(answer("escrow", "LOST"))).isFalse();
+
+    ledger.askedToAbandon("b");
+    assertThat(ledger.mayBeLost(answer("escrow", "LOST"))).isTrue();
   }
 
   @Test
-  void aSnapshotThatHasTheLatestExcusesNoOlderState() {
-    ledger.putBack("jpn", nowUs());
-    ledger.askedToKeepOlder("jpn");
-    assertTheOlderIsRefuted();
+  void anUnusedNameIsLostOnlyOnceSomethingHasBeenWrittenOff() {
+    Call early = answer("inventory", "LOST");
+    later();
+    ledger.destroyed("a", 0);
+    assertThat(ledger.mayBeLost(answer("inventory", "LOST"))).isFalse();
+
+    later();
+    ledger.askedToGiveUp("a");
+    assertThat(ledger.mayBeLost(answer("inventory", "LOST"))).isTrue();
+    assertThat(ledger.mayBeLost(early)).isFalse();
   }
 
-  @Test
-  void aWordFromBeforeAGiveUpExcusesNoOlderState() {
-    ledger.destroyed("jpn", 0);
-    ledger.askedToKeepOlder("use");
+  private Call save(String className) {
+    Holding held = world.await(game.activate(className, "p", Claim.FAIL.orCreate()));
+    world.await(game.write(held, copies.stamp(0)));
+    world.await(game.release(held));
+    later();
+    return group.history().stream().filter(call -> call.ok(Op.WRITE)).toList().getLast();
+  }
+
+  private Call answer(String className, String outcome) {
+    long nowUs = later();
+    return Call.begin(Op.LOOK, className, "p", 0, nowUs).ended(nowUs, outcome);
+  }
+
+  private long later() {
     world.runFor(Duration.ofSeconds(1));
-    ledger.askedToGiveUp("jpn");
-    assertTheOlderIsRefuted();
-  }
-
-  @Test
-  void anObjectMayBeLostOnlyOnceItsOwnClusterHasGivenUp() {
-    ledger.destroyed("deu", 0);
-    ledger.askedToGiveUp("deu");
-    ledger.destroyed("jpn", 0);
-    Call early = claim().ended(nowUs(), "LOST");
-    group.history().add(early);
-    world.runFor(Duration.ofSeconds(1));
-    ledger.askedToGiveUp("jpn");
-    assertThatThrownBy(ledger::check).hasMessageStartingWith("ONLY_THE_ABANDONED_ARE_LOST");
-
-    group.history().set(group.history().indexOf(early), claim().ended(nowUs(), "LOST"));
-    ledger.check();
-  }
-
-  private void assertTheOlderIsRefuted() {
-    grantTheOlder();
-    assertThatThrownBy(() -> group.check(ledger)).hasMessageStartingWith("OWNER_SEES_EVERYTHING");
-  }
-
-  private void grantTheOlder() {
-    long inTheNextEra = latest.epoch() + (1L << 54);
-    group
-        .history()
-        .add(
-            claim()
-                .under(inTheNextEra)
-                .with(older.version(), older.state())
-                .ended(nowUs(), Call.OK));
-  }
-
-  private Call claim() {
-    return Call.begin(Call.Op.ACTIVATE, "inventory", "p", older.session(), nowUs());
-  }
-
-  private Call saveIn(String cluster) {
-    SimClient game = group.client(cluster);
-    Holding holding = world.await(game.activate("inventory", "p", Claim.WAIT.orCreate()));
-    world.await(game.write(holding, copies.stamp(0)));
-    Call write = group.history().getLast();
-    world.await(game.release(holding));
-    world.runFor(Duration.ofSeconds(3));
-    return write;
-  }
-
-  private long nowUs() {
     return world.nowNanos() / 1000;
   }
 }
