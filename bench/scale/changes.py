@@ -8,11 +8,13 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 from typing import Any
+from urllib.parse import urlencode, urljoin
 
 from scale.plan import Event, Play, heir
 
 CHANGES = ("add", "retire")
 INSIST_SECONDS = 25
+_NAMED: dict[str, str] = {}
 
 
 def sleep_until(moment: float) -> None:
@@ -20,6 +22,19 @@ def sleep_until(moment: float) -> None:
 
 
 def ask(url: str, body: object = None, timeout: float = 30) -> Any:
+    """Names the group once a host has asked for that."""
+    answer = _ask(url, body, timeout)
+    if isinstance(answer, dict) and "?group=ID" in str(answer.get("error")):
+        group = _ask(urljoin(url, "/v1/status"), None, 30).get("group")
+        if group:
+            _NAMED["group"] = group
+            return _ask(url, body, timeout)
+    return answer
+
+
+def _ask(url: str, body: object, timeout: float) -> Any:
+    if _NAMED:
+        url += ("&" if "?" in url else "?") + urlencode(_NAMED)
     request = urllib.request.Request(
         url,
         None if body is None else json.dumps(body).encode(),

@@ -2,16 +2,25 @@
 
 const PATIENCE_MS = 15_000;
 
+/** Empty until the host wants its group named, as one without TLS does beyond loopback. */
+let group = "";
+
 /**
  * @param {string} path relative, so that the console also works under a proxy's prefix
  * @returns {Promise<any>} the answer; rejected with words for the viewer
  */
 export async function get(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => {
+  const named = group;
+  const url = named ? `${path}${path.includes("?") ? "&" : "?"}group=${named}` : path;
+  const response = await fetch(url, { signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => {
     throw new Error("This host does not answer. Every host serves the console, so try another.");
   });
   const body = await response.json().catch(() => undefined);
   if (response.ok && body) return body;
+  if (!named && body?.message?.includes("?group=ID")) {
+    group = (await get("v1/status")).group ?? "";
+    if (group) return get(path);
+  }
   throw new Error(body?.error ? `${body.error}: ${body.message}` : `HTTP ${response.status}`);
 }
 

@@ -1,5 +1,6 @@
 package io.tenure.cli;
 
+import io.tenure.core.gateway.Origins;
 import io.tenure.host.http.Problem;
 import io.tenure.host.json.Json;
 import io.tenure.protocol.tls.CertificateFile;
@@ -22,6 +23,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
@@ -46,6 +48,10 @@ public final class HostClient {
   private final Duration timeout;
   private final @Nullable SSLContext tls;
   private final @Nullable Limit limit;
+
+  /** The group that every call names, once it is known. Clients for other hosts share it. */
+  private final AtomicReference<@Nullable String> meant;
+
   private volatile @Nullable String group;
 
   private record Limit(Patience patience, String wayOut) {
@@ -65,6 +71,7 @@ public final class HostClient {
     this.timeout = timeout;
     tls = base.startsWith("https:") ? load(certificate) : null;
     limit = null;
+    meant = new AtomicReference<>();
   }
 
   private HostClient(HostClient model, String url, Duration timeout, @Nullable Limit limit) {
@@ -72,6 +79,12 @@ public final class HostClient {
     this.timeout = timeout;
     this.limit = limit;
     tls = model.tls;
+    meant = model.meant;
+  }
+
+  /** From now on a host of any other group refuses its calls. */
+  void meanGroup(String id) {
+    meant.set(id);
   }
 
   /** A client for another host of the same group, with the same certificate and deadline. */
@@ -122,7 +135,27 @@ public final class HostClient {
     return call("DELETE", path, null, answerType);
   }
 
+  /** Unless it is told a group, it means that of the first host that asks for one. */
   private <T> T call(String method, String path, @Nullable Object body, Class<T> answerType) {
+    String known = meant.get();
+    try {
+      return exchange(method, naming(path, known), body, answerType);
+    } catch (CommandFailure refused) {
+      if (known != null || !String.valueOf(refused.getMessage()).endsWith(Origins.UNNAMED)) {
+        throw refused;
+      }
+      meant.compareAndSet(null, group());
+      return exchange(method, naming(path, meant.get()), body, answerType);
+    }
+  }
+
+  private static String naming(String path, @Nullable String group) {
+    return group == null || path.contains("?group=") || path.contains("&group=")
+        ? path
+        : path + (path.contains("?") ? "&" : "?") + "group=" + encode(group);
+  }
+
+  private <T> T exchange(String method, String path, @Nullable Object body, Class<T> answerType) {
     requireTime();
     try {
       var http = (HttpURLConnection) URI.create(base + path).toURL().openConnection(Proxy.NO_PROXY);

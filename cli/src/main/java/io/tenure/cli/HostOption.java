@@ -23,6 +23,11 @@ public final class HostOption {
   @Nullable Path tls;
 
   public HostClient client() {
-    return new HostClient(url, tls, HostClient.USUAL_TIMEOUT);
+    var client = new HostClient(url, tls, HostClient.USUAL_TIMEOUT);
+    String group = System.getenv("TENURE_GROUP");
+    if (group != null && !group.isEmpty()) {
+      client.meanGroup(group);
+    }
+    return client;
   }
 }

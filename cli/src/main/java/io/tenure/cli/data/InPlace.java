@@ -87,9 +87,7 @@ final class InPlace {
     return code == ErrorCode.OWNED || code == ErrorCode.NOT_FOUND || code == ErrorCode.LOST;
   }
 
-  /** A host without TLS may want its group named. Like every command, this means the host's own. */
   private String pathOf(String call) {
-    String group = host.group();
-    return object.path() + "/" + call + (group == null ? "" : "?group=" + group);
+    return object.path() + "/" + call;
   }
 }

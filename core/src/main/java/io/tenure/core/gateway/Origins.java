@@ -1,14 +1,44 @@
 package io.tenure.core.gateway;
 
 import io.tenure.core.config.GroupView;
+import io.tenure.core.port.Release;
 import io.tenure.core.record.Refusals;
+import io.tenure.core.rpc.Refusal;
 import io.tenure.core.wire.Configuration;
 import io.tenure.protocol.Ids;
+import io.tenure.protocol.wire.ErrorCode;
 import io.tenure.protocol.wire.Origin;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Helps a client that has come to the wrong cluster, as when an address has changed hands. */
 public record Origins(Supplier<GroupView> group) {
+  /** Why an HTTP call that no session ties to its group is {@code INVALID}. */
+  public static final String UNNAMED =
+      "a caller without TLS must name its group, as an address may pass to another's host."
+          + " Add ?group=ID to the path, with the id that `tenure status` shows. The `tenure` command does so from 0.5.1";
+
+  /**
+   * What an HTTP call says of the group that it means.
+   *
+   * @param group null if it ought to name one, and does not
+   */
+  public record Naming(@Nullable String group, boolean byOperator) {}
+
+  /**
+   * Operators also form, found and add clusters, whose hosts are in no group yet. And their older
+   * commands must work until an upgrade has ended.
+   */
+  public void requireGroup(Naming naming) {
+    if (naming.byOperator() && own().getGroup().isEmpty()) {
+      return;
+    }
+    if (naming.group() != null) {
+      requireGroup(naming.group());
+    } else if (group.get().runs(Release.V0_5_1)) {
+      throw new Refusal(ErrorCode.INVALID, UNNAMED);
+    }
+  }
 
   /** What a client checks before it sends anything else. */
   Origin own() {

@@ -12,6 +12,7 @@ final class Addressee {
   static void require(Node node, Call call) {
     String own = node.ports().self().cluster();
     if (call.group() == null
+        || node.loop().views().current().group().configuration().getGroup() == 0
         || !own.equals(Objects.requireNonNullElse(call.query("cluster"), own))) {
       throw Refusals.unavailable("this host is of another group or cluster");
     }

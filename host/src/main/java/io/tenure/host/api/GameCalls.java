@@ -2,6 +2,7 @@ package io.tenure.host.api;
 
 import io.tenure.core.gateway.Caller;
 import io.tenure.core.gateway.Gateway;
+import io.tenure.core.gateway.Origins;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Refusal;
 import io.tenure.host.http.Call;
@@ -42,10 +43,7 @@ record GameCalls(Gateway gateway) {
   /** For a call that no session ties to its group. */
   static void requireNamedGroup(Call call) {
     if (call.exposed() && call.group() == null) {
-      throw new Refusal(
-          ErrorCode.INVALID,
-          "a caller without TLS must name its group, as an address may pass to another's host."
-              + " Add ?group=ID to the path, with the id that `tenure status` shows. The `tenure` command does so from 0.5.1");
+      throw new Refusal(ErrorCode.INVALID, Origins.UNNAMED);
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.tenure.core.catalog.ObjectInfo;
 import io.tenure.core.catalog.Pages;
+import io.tenure.core.gateway.Origins;
 import io.tenure.core.port.Side;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
@@ -38,7 +39,7 @@ public final class Handlers {
   private final Loop connections;
   private final Memory memory;
   private final BiConsumer<Refusal, Consumer<Refusal>> confirm;
-  private final Consumer<String> requireGroup;
+  private final Consumer<Origins.Naming> requireGroup;
   private final Relay requests;
   private final Relay answers;
 
@@ -87,7 +88,7 @@ public final class Handlers {
       Loop connections,
       Memory memory,
       BiConsumer<Refusal, Consumer<Refusal>> confirm,
-      Consumer<String> requireGroup) {
+      Consumer<Origins.Naming> requireGroup) {
     this.requireGroup = requireGroup;
     this.connections = connections;
     this.confirm = confirm;
@@ -96,8 +97,8 @@ public final class Handlers {
     answers = new Relay(core, connections);
   }
 
-  /** The handler of a call that names the group which it means. */
-  Supplier<Async<?>> onlyIn(String group, Supplier<Async<?>> handler) {
+  /** The handler of a call that names the group which it means, or ought to. */
+  Supplier<Async<?>> onlyIn(Origins.Naming group, Supplier<Async<?>> handler) {
     return () -> {
       requireGroup.accept(group);
       return handler.get();

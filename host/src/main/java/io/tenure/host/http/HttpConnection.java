@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.tenure.core.gateway.Origins;
 import io.tenure.core.rpc.Async;
 import io.tenure.core.rpc.Done;
 import io.tenure.core.rpc.Refusal;
@@ -182,10 +183,14 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
             handlers.of(route.side(), route.byObject() ? match.parts().get("id") : null);
         Supplier<Async<?>> handler = route.reader().read(call, body);
         // A refusal tells the host's own group, which is not for a caller with no certificate.
-        String group = route.role() == Role.PUBLIC ? null : call.group();
+        boolean isChecked =
+            call.group() == null
+                ? call.exposed() && route.needsGroup()
+                : route.role() != Role.PUBLIC;
+        var naming = new Origins.Naming(call.group(), route.role() != Role.GAME_SERVER);
         thread.run(
             body.length,
-            group == null ? handler : thread.onlyIn(group, handler),
+            isChecked ? thread.onlyIn(naming, handler) : handler,
             response -> send(response, keepAlive));
         return;
       }

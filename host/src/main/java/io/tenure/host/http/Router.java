@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -24,13 +25,29 @@ import tools.jackson.core.JacksonException;
 public final class Router {
   private static final byte[] NO_FIELDS = {'{', '}'};
 
+  /** What a caller asks for before it can know the group's id. */
+  private static final Set<String> INTRODUCTIONS =
+      Set.of("/", "/console/{file}", "/v1/openapi.json", "/v1/status");
+
   /** Reads a body on the connection's thread, and returns what is left for the core's. */
   interface Reader {
     Supplier<Async<?>> read(Call call, byte[] body);
   }
 
   record Route(
-      String method, List<String> pattern, Role role, Side side, boolean byObject, Reader reader) {}
+      String method, List<String> pattern, Role role, Side side, boolean byObject, Reader reader) {
+    /**
+     * Whether a caller without TLS must name its group. Of a game server's calls only those with no
+     * session must, which their handlers know.
+     */
+    boolean needsGroup() {
+      return switch (role) {
+        case PUBLIC, METRICS, GAME_SERVER -> false;
+        case ANYONE -> !INTRODUCTIONS.contains(String.join("/", pattern));
+        case READER, OPERATOR, OPERATOR_STEP -> true;
+      };
+    }
+  }
 
   record Match(Route route, Map<String, String> parts) {}
 
