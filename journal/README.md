@@ -217,6 +217,15 @@ models are not in this repository.
 | [crowded-target](crowded-target.md) | The whole target ran at a quarter of its load, with fourteen hosts to a machine |
 | [dense-target](dense-target.md) | 200 hosts served three quarters of the target's load, and finished no retirement under it |
 | [where-the-time-goes](where-the-time-goes.md) | Each job at full size beside its limit, and what stands in the way |
+| [dense-cluster-race](dense-cluster-race.md) | Thirty real machines: one loop or two, ways to rest, and 0.5.0 against the new turns and marks |
+| [dense-target-0-5-1](dense-target-0-5-1.md) | 200 hosts served seven eighths of the target's load, and finished three retirements under less |
+| [resting-to-make-room](resting-to-make-room.md) | A strained loop rests 2 ms, unless a trial shows that its callers wait for each answer |
+| [idle-cores](idle-cores.md) | Two loops, or sockets off the loop, raise a small host's ceiling; one loop stays, since hand-offs are dear on the target |
+| [bursts-of-compiling](bursts-of-compiling.md) | Recompiling does not cause a warmed host's bad windows; the rehearsal compacts and fails over again |
+| [writing-less](writing-less.md) | A heavy log's marks follow their batches, and moved records have segments of their own |
+| [cheaper-moves](cheaper-moves.md) | Larger pages for repair, packed names, and a handover whose receivers set its pace |
+| [lost-rack](lost-rack.md) | Where a lost rack's seconds go, and precedence with no privilege |
+| [verdicts-near-capacity](verdicts-near-capacity.md) | Why full loops passed for sick hosts, and the examination that now comes first |
 | [performance-of-0.5](performance-of-0.5.md) | A plain cycle costs what it did in 0.4.1, and a protected one a tenth more |
 | [trying-the-last-fixes](trying-the-last-fixes.md) | A tester staged two bugs on real hosts, ran the record before the release, and read the changed tests |
 | [final-check-0-5-0](final-check-0-5-0.md) | What ran on this release's last code, what failed, and what did not run |

@@ -1,7 +1,7 @@
 # Where the time goes at full size
 
 `d94404c1` held 90 million objects on 200 hosts, each on a virtual machine of four cores, with 54 more for the load. [The whole target on 200 hosts](dense-target.md) has the run and its goals.
-It is one run. `bench/scale/run report NAME --time` prints the tables that these figures come from.
+It is one run, and [a later one](dense-target-0-5-1.md#where-the-time-goes) has the same table. `bench/scale/run report NAME --time` prints the tables that these figures come from.
 
 **No job that has an end came within twice its limit, and hardly any machine was full.** Under load a third of the cores were idle, over a third were sending, and a sixth were computing.
 Hosts waited for a follower on a starved machine, for a core for their one shard loop, and for the pace of background work.

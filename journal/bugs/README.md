@@ -92,6 +92,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 
 - [A refused atomic write named the wrong object](clients/atomic-write-blames-wrong-object.md)
 - [An autosave between an unknown send and its repeat doubled the letter](clients/autosave-doubles-letter.md)
+- [A call went round its primary by a host of the silent rack](clients/call-goes-round-by-a-silent-host.md)
 - [A cancelled mint left its object if the client then closed](clients/cancelled-mint-outlives-close.md)
 - [A cancelled mint left its object if the session then ended](clients/cancelled-mint-outlives-session.md)
 - [A cancelled party still evicted owners](clients/cancelled-party-evicts.md)
@@ -190,8 +191,10 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [`apply` added a cluster whose shards differed from the file's](configuration/apply-adds-other-shards.md)
 - [`apply` exited 0 though the cluster that it retired had been added back](configuration/apply-blesses-rejoined-cluster.md)
 - [A claim ended `UNKNOWN` at a retirement, though it had been granted nothing](configuration/claim-unknown-at-a-retirement.md)
+- [A retirement's directory waited for its objects](configuration/directory-waits-behind-objects.md)
 - [An empty `group:` line switched `apply`'s guard off](configuration/empty-group-line.md)
 - [A second group was founded though a listed cluster's seed was silent](configuration/founding-ignores-listed-clusters-seeds.md)
+- [All keepers shipped a slot whose leaver had only waited its turn](configuration/keepers-ship-for-a-waiting-leaver.md)
 - [After rebuilds, a vote that lost is finished under the winner's number](configuration/losing-vote-finished.md)
 - [Any number was taken for true](configuration/number-taken-for-consent.md)
 - [A refused host that was put back said that objects do not exist](configuration/refused-host-folds.md)
@@ -300,8 +303,10 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A large cluster that fell behind sent its voters more](hosts/large-clusters-lose-leases.md)
 - [Late answers put off a host's next renewal, until its lease ended](hosts/late-answers-end-host-leases.md)
 - [On very slow disks a new leader resigned, or none was elected](hosts/leader-deposed-on-slow-disks.md)
+- [One pause of a host that had been a little late passed for gross slowness](hosts/one-pause-passes-for-gross.md)
 - [One restarted voter kept its cluster closed beside a dark one](hosts/one-restart-closes-cluster.md)
 - [No session opened for 15 s, once, after voters were paused](hosts/paused-voters-stall.md)
+- [The rehearsal had no compaction and no failover](hosts/rehearsal-misses-failover.md)
 - [A cut-off cluster's hour ends if all its hosts restart at once](hosts/restart-ends-isolation-limit.md)
 - [In a cut-off cluster, a restarted host refused its owners' saves](hosts/restart-while-cut-off.md)
 - [An heir that restarted outwaited a dark cluster again](hosts/restarted-heir-waits-again.md)
@@ -381,6 +386,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [On a slow network, every cluster lost its standing](networks/slow-network-ends-standing.md)
 - [A slow network sheds saves, and the largest states](networks/slow-network-sheds.md)
 - [A stalled reader of the logs hung the whole cluster](networks/stalled-log-hangs-hosts.md)
+- [A call from another cluster met two silent contacts in a row](networks/two-silent-contacts.md)
 - [A wait slept on after its host lost a route](networks/wait-sleeps-on-lost-route.md)
 - [Copies to a standby passed an excluded host](networks/wan-bypass-through-excluded-host.md)
 
@@ -393,10 +399,12 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [A burst of claims on large objects ended their holder](overload/claims-crash-the-holder.md)
 - [In a crowd, a client has a fourth connection](overload/crowd-takes-fourth-connection.md)
 - [A crowd's saves delay grants](overload/crowds-delay-grants.md)
+- [A full host was demoted late, and then lost all of its primaries](overload/demotion-takes-all-primaries.md)
 - [A distant `wait` starved on an object that three clusters wanted](overload/distant-wait-starves.md)
 - [A burst of large grants held leases up, and every object was lost](overload/grant-burst-ends-session.md)
 - [Grants that waited for a dark standby held up others](overload/grants-starve-grants.md)
 - [A handover began slowly, and then took a quarter of the thread](overload/handover-ramps-at-each-end.md)
+- [Some senders of a handover nearly stopped](overload/handover-window-closes.md)
 - [A host's room was judged for each shard and class alone](overload/hosts-room-judged-alone.md)
 - [A burst of large looks held up new HTTP connections](overload/large-looks-delay-connections.md)
 - [A large save never left while small ones kept the window full](overload/large-save-starves.md)
@@ -427,6 +435,7 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [Polling the status took the thread that renews leases](overload/status-starves-control.md)
 - [A distant `take` was never granted while a server near the object kept taking it](overload/staying-take-starves.md)
 - [A host ran out of heap at every start](overload/too-many-classes-stored.md)
+- [Near capacity, healthy hosts were set aside one after another](overload/verdicts-cascade-near-capacity.md)
 - [Verifications that kept each other from ending](overload/verifications-crowd-each-other.md)
 
 ## Ownership
@@ -498,11 +507,13 @@ Each entry tells how one bug was found, its cause, the fix or the attempts that 
 - [Saves were acknowledged against a count rule on `freedisk`](placement/freedisk-count-rule.md)
 - [Hosts near their `freedisk` bound leave a shard with one complete copy](placement/freedisk-leaves-one-copy.md)
 - [An heir that cannot place a class kept its objects from everyone](placement/heir-cannot-place.md)
+- [A shard with one copy waited for those with two](placement/last-copies-share-the-throttle.md)
 - [After a rebuild, objects that were minted elsewhere still waited for replacements](placement/last-rack-refuses-arrivals.md)
 - [Hosts that were declared lost, but only cut off, went on saving](placement/lost-hosts-go-on-saving.md)
 - [A claim on a lost shard was told that it "is changing its primary"](placement/lost-shard-changes-primary.md)
 - [A mistyped address range stopped hosts](placement/mistyped-range-stops-hosts.md)
 - [A blank host called any host drained and safe to stop](placement/new-host-says-drained.md)
+- [A new primary refused the calls that it had been holding](placement/new-primary-refuses-calls.md)
 - [Repair does not make a returning host fetch more](placement/repair-outruns-a-return.md)
 - [The repeat of an update or post was acknowledged on replicas that break a strict rule](placement/repeat-passes-strict-rule.md)
 - [Replicas went to and fro near a `freedisk` bound](placement/replicas-never-rest.md)
