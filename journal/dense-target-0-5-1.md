@@ -44,7 +44,7 @@ Times are in seconds. Shares are percent of the cores of the servers that took p
 | One that was cut off | 134 | 334 | 70 | 129; 133; 133 | 18 | 39 | 7 | 36 | 58; 17 | The same |
 | Repair of three racks | 193 | 192 | 16 | 106; 154; 160 | 19 | 43 | 5 | 32 | 66; 20 | The cluster with the fullest survivors. The others took 52 and 151 |
 | Read-back | 189 | 164 | 63 | 102; 188; 189 | 11 | 27 | 7 | 55 | 57; 13 | The largest clusters' generators, on machines as fast |
-| 160,000 offered a second | All served | | | | 16 | 37 | 6 | 41 | 56; 15 | One leader shed 95% of what was shed |
+| 160,000 offered a second | All served | | | | 16 | 37 | 6 | 41 | 56; 15 | One voter shed 95% of what was shed |
 | 400,000 | 349,000 | 298,000 | 520,000 | | 21 | 41 | 5 | 33 | 70; 20 | The loop, in every cluster with 1,800 or more for each host |
 
 The earlier retirements ended only once their load had. This repair met the launch after 100 s and the end of the load after 165, and its hosts' copying was followed only for 160.
@@ -85,8 +85,8 @@ The add's worst seconds were the robbed host's last. Its directory had not settl
 
 ## What stands in the way
 
-**The one shard loop, at about 1,800 activations a second for each host.** Clusters with 1,000 to 1,250 for each host served 400,000's share at a p99 of 120 to 320 ms. Those with 1,800 to 2,000 served refused up to a fifth, with loops that ran for 69 to 79% of the time and waited for a core for 18 to 24 more.
-That is about 390 µs of the loop for an activation, and no method has 3% of it. The fullest clusters need 2,250 to 2,470, so the loop must do a quarter less work to serve them, and half to do so promptly.
+**The one shard loop, at about 1,800 activations a second for each host.** Clusters with 1,000 to 1,250 for each host served 400,000's share at a p99 of 120 to 320 ms. Three served their 2,200 with waits of seconds. Most others served 1,800 to 1,900 and refused up to a fifth, and one of six hosts refused half. They had loops that ran for 69 to 79% of the time and waited for a core for 18 to 24 more.
+That is about 390 µs of the loop for an activation, spread thinly over the store, the network and the records. The fullest clusters need 2,250 to 2,470, so the loop must do a quarter less work to serve them, and half to do so promptly.
 A second loop [lost on these machines](dense-cluster-race.md#before-any-work-on-speed-one-loop-or-two), since each hand-off between threads waits for a core. Larger hosts, or about 400 of these, are not tried.
 
 **One host fills long before its cluster does.** At 160,000, five hosts shed from 58 to 100% of what was shed in each phase before the launch. Many were voters, whose control thread takes 0.1 to 0.25 of a core and leaves their loop waiting for a third of the time.
@@ -95,9 +95,9 @@ So the p99 of every event is that of one or two hosts, and of how soon they are 
 **A robbed host's cell pays for it.** It left the writes in 0.2 s, and only a ninth of what was shed was for a slow follower. But three other hosts of its cluster, two of them voters, then shed up to 26,000 calls a second each, and were demoted 8 to 47 s later.
 That is 29 times a host's own rate of activations, since a refused claim is sent again. That they were full of its primaries and its copies is inferred.
 
-**Background work gets what the loop has left, and that is little.** An heir's host took 1,400 to 2,300 records a second, where the goal needs 3,100. In the repair a host gained 7 to 20 MiB a second, with the survivors' loops 86% taken.
+**Background work gets what the loop has left, and that is little.** An heir's host took 1,700 to 3,000 records a second, and 1,800 in the live retirement, whose goal needs 3,200. In the repair a host gained 7 to 20 MiB a second, with the survivors' loops 86% taken.
 The directory is still shipped more than once: 44, 24 and 39 million entries in the three retirements.
 
-**A frozen cluster is felt by its neighbours.** While `kor` was frozen, the p99 of `swe` was 9.7 s, and its loops ran for 75% of the time on a load that had taken 45. That is not traced.
+**A frozen cluster is felt by its neighbours.** While `kor` was frozen, the p99 of `swe` was 9.7 s, and its fullest loops ran for 75% of the time on a load that had taken 45. That is not traced.
 
-**The tunnel takes 30% of every machine at any rate,** at about 14,000 packets a second for each host. A real network would not, and would not make threads wait beside idle cores. So these figures understate what real hosts of four cores carry, by an amount that is not known.
+**The tunnel takes 30% of every machine at any rate,** at 12,000 to 14,000 packets a second for each host. A real network would not, and would not make threads wait beside idle cores. So these figures understate what real hosts of four cores carry, by an amount that is not known.

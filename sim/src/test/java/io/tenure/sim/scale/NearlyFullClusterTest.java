@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The judge among loops that have little time to spare. Computing is free in the simulator, so each
@@ -159,12 +160,22 @@ class NearlyFullClusterTest {
 
   @Test
   void aHostWhoseProcessorIsTooSlowToKeepUpLeavesEveryWriteInTenSeconds() {
+    assertThatAHostLeavesEveryWriteAfterTurnsOf(ofMillis(300), 32);
+  }
+
+  @Test
+  @ExpectedToFail("slow-host-stays-near-capacity")
+  void aHostWhoseProcessorIsSeveralTimesSlowerLeavesEveryWriteInTenSeconds() {
+    assertThatAHostLeavesEveryWriteAfterTurnsOf(ofMillis(60), 139);
+  }
+
+  private void assertThatAHostLeavesEveryWriteAfterTurnsOf(Duration length, int turns) {
     start(64);
     Machine<Node> slow = group.hosts().get(7);
 
-    for (int turn = 0; turn < 32; turn++) {
+    for (int turn = 0; turn < turns; turn++) {
       Runnable end = slow.stall(Side.SHARDS);
-      play(ofMillis(300));
+      play(length);
       end.run();
       play(ofMillis(12));
     }
