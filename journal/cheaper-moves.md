@@ -99,3 +99,11 @@ They ran once each with all of this, with the quick compiler only, on seven core
 | The lost rack at 8,000 a second: shed for 100 activations | **57**, with 3% of the cores idle | 0, and once 19 |
 
 Where hosts share full cores, a sender with half of its thread and a quicker repair both take from the hosts that have players. The slow follower's script and `audit/run repair` were not run.
+
+## The three labs on the last build
+
+One run each of `eddf5a99`, on eight cores of their own while others used the disk:
+
+- A lost rack's repair at 8,000 activations a second shed 2.6 calls for 100 activations, where the lab allows 2. None was refused in the end, and the p99 was 147 ms.
+- Beside a starved follower, which was set aside after 3 s, the others shed nothing.
+- A retirement had nine tenths of its 77,000 records after 13 s, with a local p99 of 150 ms in its worst second. Before these changes one run took 9 s, at 47 ms, so **a small retirement may have become worse**.
