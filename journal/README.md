@@ -227,5 +227,6 @@ models are not in this repository.
 | [lost-rack](lost-rack.md) | Where a lost rack's seconds go, and precedence with no privilege |
 | [verdicts-near-capacity](verdicts-near-capacity.md) | Why full loops passed for sick hosts, and the examination that now comes first |
 | [performance-of-0.5](performance-of-0.5.md) | A plain cycle costs what it did in 0.4.1, and a protected one a tenth more |
+| [performance-of-0.5.1](performance-of-0.5.1.md) | The dense lab costs a quarter less than in 0.5.0, and 128 callers who wait for each answer lose 23% |
 | [trying-the-last-fixes](trying-the-last-fixes.md) | A tester staged two bugs on real hosts, ran the record before the release, and read the changed tests |
 | [final-check-0-5-0](final-check-0-5-0.md) | What ran on this release's last code, what failed, and what did not run |
