@@ -102,3 +102,10 @@ But the earlier timing also found these cold saves 9% longer, so a loss of that 
 ## Not timed
 
 States of 4 MiB, saves across regions, warm saves through each client, `together`, `light-load`, TLS, other numbers of waiting callers, and hosts on separate machines.
+
+## Why 128 waiting callers lose
+
+`418deb18` was raced against itself with `Inflow.isHeavy` always false, in turn on 20 cores of another machine. It made 10,275 and 9,274 cycles a second as shipped, and 12,215 and 10,964 without heavy logs.
+A write's median fell from 6.3 and 6.4 ms to 5.1 and 5.8, and the bytes rose from 12 KB to 19 and 20. So **the heavy log's two syncs in a row cost these callers about 16%**, which is most of their loss.
+
+A log turns heavy by its rate alone, though its host has room and its callers wait for each answer. The loop's [trials](resting-to-make-room.md) already tell such callers apart, so a log could be heavy only while its loop rests for room. That is not tried.
